@@ -162,6 +162,8 @@ pub enum Event {
 
     /// The process is to end. It may do so at any time, and costs no call once `Node::has_left`.
     Stop(Stop),
+    /// Since when the driver has read the oldest body of a call that the core does not have yet.
+    OldestBody(Option<MachineTime>),
     Upgrade(UpgradeEvent),
 }
 
@@ -278,6 +280,8 @@ pub enum Effect {
     Map(Arc<ClusterMap>),
     /// Has the driver keep this notice, and show it to every node that it can reach.
     Announce(SignedNotice),
+    /// Gets `Event::OldestBody`.
+    FindOldestBody,
     Upgrade(UpgradeEffect),
 
     /// A guest's call or a firing has ended. The driver records its own clients' calls.

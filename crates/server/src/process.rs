@@ -21,8 +21,8 @@ use crate::code::{CodeFiles, CodeService, Compiles, ReadAhead, learning};
 use crate::driver::disk::{self, DiskThreads};
 use crate::driver::{self, Inputs, Outputs};
 use crate::edge::{
-    CallEdge, Caller, Certificates, ControlEdge, Health, Holding, LOG_LINES_MAX, Listener, Proxies,
-    Stored, Timeouts, Watched,
+    AwaitedBodies, CallEdge, Caller, Certificates, ControlEdge, Health, Holding, LOG_LINES_MAX,
+    Listener, OwnRows, Proxies, Stored, Timeouts, Watched,
 };
 use crate::links::{self, Links};
 use crate::metrics::Metrics;
@@ -147,7 +147,7 @@ fn serve(
     let secret_key = secret_key::load(&config.credentials)?;
     let core_config = core_config(&config, &credentials, sizing, secret_key.clone());
     let calls_queued_max = core_config.bounds.queue_calls;
-    let keyring = credentials.keyring.clone();
+    let (node, keyring) = (credentials.node, credentials.keyring.clone());
     let metrics = Arc::new(Metrics::new());
     let (compiles, room) = (start_compilers(sizing)?, Room::new(sizing.body_bytes, sizing.seats));
     let (inputs, inbox) =
@@ -189,7 +189,8 @@ fn serve(
     if !has_taken_over {
         peers.block_on(links.inquire_at_start());
     }
-    let disk = DiskThreads::start(opened.store, sizing.store_readers, &inputs)?;
+    let store = Arc::new(opened.store);
+    let disk = DiskThreads::start(store.clone(), sizing.store_readers, &inputs)?;
     let follower = Follower {
         places: places.clone(),
         links: links.clone(),
@@ -209,7 +210,9 @@ fn serve(
     let outbound = Outbound::start(&config.outbound, sizing, inputs.clone())?;
     let outbound_budgets = outbound.budgets();
     let held_sockets = HeldSockets::start(&workers, inputs.clone(), room.bodies.clone());
+    let awaited = Arc::<AwaitedBodies>::default();
     let outputs = Outputs {
+        awaited: awaited.clone(),
         sockets: held_sockets.clone(),
         recorder: recorder.clone(),
         links: links.clone(),
@@ -247,7 +250,7 @@ fn serve(
     let call_edge = CallEdge {
         holding: holding.clone(),
         names: names.clone(),
-        awaited: Default::default(),
+        awaited,
         cluster: keyring.cluster.clone(),
         recorder: recorder.clone(),
         domain: config.domain.clone(),
@@ -302,12 +305,16 @@ fn serve(
     };
     let (control_workers, control_thread) =
         Workers::start_for_control(sizing.control_connections.connections)?;
+    let call_edge = Arc::new(call_edge);
     if has_taken_over {
+        let (map, thread) = (follower.links.map(), Pool::start("lobby-reads", 1)?);
+        let rows = Some(OwnRows { node, map, store, thread });
+        inherited.timeouts.read_from(call_edge.clone(), accepting.handle().clone(), rows);
         control.block_on(follower.resume());
     }
     let [callers, operators] = inherited.into_connections();
-    let call_edge = Arc::new(call_edge);
-    let timeouts = Timeouts::new(call_edge.clone(), accepting.handle().clone());
+    let timeouts = Timeouts::default();
+    timeouts.read_from(call_edge.clone(), accepting.handle().clone(), None);
     let listeners = [
         Serving(
             call_listener.connection_table(),

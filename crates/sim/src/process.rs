@@ -307,6 +307,10 @@ impl World {
             Effect::Survey(survey) => self.survey_calls(node, survey),
             Effect::ForgetCalls { tenant, up_to } => self.forget_calls(node, tenant, up_to),
             Effect::ClockDoubted(span) => self.doubt_calls(node, span),
+            Effect::FindOldestBody => {
+                let event = Event::OldestBody(self.clients.edge.oldest_body(node));
+                self.tell_after(node, Duration::ZERO, event);
+            }
             Effect::Announce(notice) => self.announce(node, &notice),
             Effect::Note { note, .. } => self.count(State::Note(note)),
         }

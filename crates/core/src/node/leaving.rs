@@ -4,25 +4,31 @@
 //! sublease, before or after their response, and the firings and jobs that it has claimed.
 //!
 //! A drained node goes on as an entry, so its drain waits only for the calls that came before it gave up
-//! its last shard. A node that is being removed waits for those too. Then it refuses its clients' new
-//! calls, and waits for the rest, and for its reports of usage. Only its peers know of calls whose bodies
-//! are on their way to or from it, so both wait for their farewells, as in a stop.
+//! its last shard. A node that is being removed waits for those too, and for the bodies that its driver was
+//! reading. Then it refuses its clients' new calls, and waits for the rest, and for its reports of usage. Only
+//! its peers know of calls whose bodies are on their way to or from it, so both wait for their farewells, as in a stop.
 
 use std::time::Duration;
 
-use torpor_model::Instant;
 use torpor_model::api::Membership;
+use torpor_model::{Instant, MachineTime};
 
 use super::Node;
+use crate::event::Effect;
 
 /// How long a node with no calls waits for its reports, as a tenant's shard may be down.
 const REPORTS_WAIT: Duration = Duration::from_secs(30);
+/// How long slow clients can hold a removal up with their bodies.
+const BODIES_WAIT: Duration = Duration::from_secs(30);
 
 /// Exists while the root wants the node to hold no group, and it holds none.
 #[derive(Clone, Copy)]
 pub(crate) struct Leaving {
     order: Membership,
     since: Instant,
+    /// It has no call from before that time. Its driver may still be reading bodies.
+    cleared_at: Option<Instant>,
+    has_bodies: bool,
     pub is_closed: bool,
     /// Since when it is closed and has no call.
     idle_since: Option<Instant>,
@@ -48,6 +54,13 @@ impl Node {
             || leaders.any(|leader| leader.has_firings())
     }
 
+    pub(super) fn note_oldest_body(&mut self, began: Option<MachineTime>) {
+        let began = began.map(|it| self.io.peers.clock.reading_at(it));
+        if let Some(leaving @ Leaving { cleared_at: Some(_), .. }) = &mut self.io.stopping.leaving {
+            leaving.has_bodies &= began.is_some() && began <= leaving.cleared_at;
+        }
+    }
+
     /// It goes by the newest map that it knows of, which a hung disk may keep from coming into force.
     pub(super) fn tick_leaving(&mut self) {
         let (map, node, now) = (self.io.gossip.known(), self.io.config.node, self.io.now);
@@ -64,7 +77,15 @@ impl Node {
         self.io.stopping.leaving = order.map(|order| {
             let (since, was_closed) = earlier.map_or((now, false), |it| (it.since, it.is_closed));
             let is_clear = !self.has_calls_from_before(since);
-            let is_closed = order == Membership::Leaving && (was_closed || is_clear);
+            // A call that the core has sent back for its whole body is the driver's by then.
+            let cleared_at = earlier.and_then(|it| it.cleared_at).or(is_clear.then_some(now));
+            let has_bodies = order == Membership::Leaving
+                && earlier.is_none_or(|it| it.has_bodies)
+                && cleared_at.is_none_or(|at| now - at < BODIES_WAIT);
+            if has_bodies && cleared_at.is_some_and(|at| at < now) {
+                self.io.effects.push(Effect::FindOldestBody);
+            }
+            let is_closed = order == Membership::Leaving && (was_closed || is_clear && !has_bodies);
             let is_idle = is_closed
                 && !self.has_calls_from_before(Instant::NEVER)
                 && self.ask_for_farewells(|_, _| true);
@@ -73,9 +94,10 @@ impl Node {
             let was_done = earlier.is_some_and(|it| it.is_done);
             let is_done = match is_closed {
                 true => idle_since.is_some_and(has_reported),
+                false if order == Membership::Leaving => false,
                 false => is_clear && (was_done || self.ask_for_farewells(|_, _| true)),
             };
-            Leaving { order, since, is_closed, idle_since, is_done }
+            Leaving { order, since, cleared_at, has_bodies, is_closed, idle_since, is_done }
         });
     }
 }

@@ -265,6 +265,7 @@ impl Node {
             }
             Event::Outbound { id, result } => io.signal(Signal::Answer(id, result)),
             Event::Stop(stop) => self.advance_stop(stop),
+            Event::OldestBody(since) => self.note_oldest_body(since),
             Event::Upgrade(event) => self.upgrade_event(event),
         }
         self.settle();

@@ -145,8 +145,7 @@ pub(crate) struct DiskThreads {
 }
 
 impl DiskThreads {
-    pub fn start(store: Store, readers: usize, inputs: &Inputs) -> io::Result<DiskThreads> {
-        let store = Arc::new(store);
+    pub fn start(store: Arc<Store>, readers: usize, inputs: &Inputs) -> io::Result<DiskThreads> {
         let shared = store.clone();
         let keeper = store.clone();
         let keep = move || or_exit("maintain", upkeep::run(&keeper));

@@ -46,6 +46,7 @@ pub(crate) use self::ports::{End, Gathered, OpenEnd, poll_gather};
 pub(crate) use self::seat::{ControlSeat, Seat, Steps};
 use self::usage::UsageWriter;
 use crate::code::{CodeService, ReadAhead};
+use crate::edge::AwaitedBodies;
 use crate::links::{Links, Sent};
 use crate::metrics::Metrics;
 use crate::outbound::Outbound;
@@ -61,6 +62,7 @@ pub(crate) struct Outputs {
     pub hosts: Hosts,
     pub outbound: Outbound,
     pub room: Room,
+    pub awaited: Arc<AwaitedBodies>,
     pub sockets: HeldSockets,
     pub code: Arc<CodeService>,
     pub read_ahead: ReadAhead,
@@ -316,6 +318,10 @@ impl Driver {
                 self.outputs.links.follow(map);
             }
             Effect::Announce(notice) => self.outputs.links.announce(notice),
+            Effect::FindOldestBody => {
+                let event = Event::OldestBody(self.outputs.awaited.oldest()).into();
+                self.inputs.executor.post([Input::Event { event, _claim: None }].into_iter());
+            }
             Effect::Called(service, record) => self.outputs.recorder.add(Some(service), *record),
             Effect::Printed(output) => self.outputs.recorder.add_output(*output),
             Effect::ReadLines(read) => {

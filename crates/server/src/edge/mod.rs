@@ -51,7 +51,9 @@ use torpor_model::{Instant, Problem};
 
 use self::arrival::ArrivalTime;
 use self::body::Body;
-pub(crate) use self::call::{CallEdge, Caller, Holding, Leaving, Lobby, SEAT_BYTES, Timeouts};
+pub(crate) use self::call::{
+    AwaitedBodies, CallEdge, Caller, Holding, Lobby, OwnRows, SEAT_BYTES, Timeouts,
+};
 use self::client::Client;
 pub(crate) use self::client::Proxies;
 use self::connection_table::ConnectionSlot;

@@ -22,7 +22,7 @@ use torpor_cell::descriptors::inherit;
 use torpor_cell::stop_signals;
 
 use super::{Found, Places};
-use crate::edge::{ConnectionTable, History, Leaving, Lobby, Passed, Timeouts};
+use crate::edge::{ConnectionTable, History, Lobby, Passed, Timeouts};
 use crate::{log, net};
 
 /// The path of the program that the supervisor started.
@@ -45,6 +45,8 @@ struct List {
 pub(crate) struct Sockets {
     listeners: Vec<std::net::TcpListener>,
     lobby: Option<Lobby>,
+    /// For the lobby of those that were inherited.
+    pub timeouts: Timeouts,
     control: Vec<Passed>,
     /// Of calls and of control, once they pass their connections on.
     tables: Option<[Arc<ConnectionTable>; 2]>,
@@ -75,8 +77,9 @@ impl Sockets {
         let listeners = listeners.into_iter().map(|it| inherit(it).map(Into::into));
         let listeners: Vec<_> = listeners.collect::<io::Result<_>>()?;
         let of_calls = listeners.first().context("there is no listener")?;
-        let lobby = Some(Lobby::open(of_calls, (calls?, room), None)?);
-        Ok(Sockets { listeners, lobby, control: control?, ..Sockets::default() })
+        let timeouts = Timeouts::default();
+        let lobby = Some(Lobby::open(of_calls, (calls?, room), None, timeouts.clone())?);
+        Ok(Sockets { listeners, lobby, timeouts, control: control?, tables: None })
     }
 
     /// The connections of calls and of control, if any sockets were inherited. Take them just before they are served.
@@ -85,9 +88,9 @@ impl Sockets {
     }
 
     pub fn begin_leaving(&mut self, tables: [Arc<ConnectionTable>; 2], timeouts: Timeouts) {
-        let (room, leaving) = (tables[0].room(), Leaving { table: tables[0].clone(), timeouts });
+        let (room, leaving) = (tables[0].room(), Some(tables[0].clone()));
         // Without it callers wait all the same, in the kernel.
-        self.lobby = Lobby::open(&self.listeners[0], (Vec::new(), room), Some(leaving)).ok();
+        self.lobby = Lobby::open(&self.listeners[0], (Vec::new(), room), leaving, timeouts).ok();
         self.tables = Some(tables);
     }
 

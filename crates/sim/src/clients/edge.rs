@@ -50,6 +50,11 @@ impl Edge {
         self.ahead.get(&id).copied().unwrap_or(id)
     }
 
+    pub fn oldest_body(&self, entry: NodeId) -> Option<MachineTime> {
+        let reading = self.exchanges.values().filter(|it| it.entry == entry && it.id.is_none());
+        reading.map(|it| it.arrived.0).min().map(MachineTime)
+    }
+
     /// Returns the ID under which the core still has the call.
     pub(super) fn close(&mut self, call: RequestId) -> Option<RequestId> {
         self.exchanges.remove(&call)?.id

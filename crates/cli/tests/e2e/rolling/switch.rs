@@ -288,21 +288,35 @@ fn calls_that_cannot_wait_are_refused_in_time_and_the_log_tells_of_work_that_is_
     });
 }
 
-#[test]
-fn known_issue_a_services_timeout_is_overrun_while_the_next_program_waits_for_its_peers() {
-    let cluster = Cluster::start(3);
-    cluster.deploy("probe", PROBE, "limits.timeout = '400ms'");
-    install_next(&cluster);
-    wait_linked(&cluster);
-    order_switch(&cluster);
-    [1, 2].into_iter().for_each(|node| cluster.kill(node));
-    wait_until("the next program", || runs_next(&cluster));
+/// The longest wait for any of so many services at the first node, once it runs the next program and has no peers.
+fn longest_wait_without_peers(cluster: &Cluster, services: usize) -> Duration {
+    let names = Vec::from_iter((0..services).map(|number| format!("probe{number}")));
+    names.iter().for_each(|name| _ = cluster.deploy(name, PROBE, "limits.timeout = '400ms'"));
+    install_next(cluster);
+    wait_linked(cluster);
+    order_switch(cluster);
+    cluster.nodes().skip(1).for_each(|node| cluster.kill(node));
+    wait_until("the next program", || runs_next(cluster));
     let began = Instant::now();
-    assert_ne!(cluster.call(0, "probe", "/sleep/1").once().unwrap().status, 200);
-    // An entry that hears no replica may take 2 s.
-    torpor_check::expect_failure("it cannot look the service up", || {
-        assert!(began.elapsed() < PAUSE_MAX)
+    thread::scope(|scope| {
+        for name in &names {
+            let status = move || cluster.call(0, name, "/sleep/1").once().unwrap().status;
+            scope.spawn(move || assert_ne!(status(), 200));
+        }
     });
+    began.elapsed()
+}
+
+#[test]
+fn a_services_timeout_holds_while_the_next_program_waits_for_its_peers() {
+    let waited = longest_wait_without_peers(&Cluster::start(3), 1);
+    assert!(waited < PAUSE_MAX, "{waited:?}");
+}
+
+#[test]
+fn known_issue_a_switch_overruns_the_timeout_of_a_service_that_the_node_does_not_hold() {
+    let waited = longest_wait_without_peers(&Cluster::start(10), 8);
+    torpor_check::expect_failure("it cannot look the service up", || assert!(waited < PAUSE_MAX));
 }
 
 #[test]

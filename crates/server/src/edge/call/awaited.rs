@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use torpor_fair::{Budget, Permit, Tally, Tenant, may_take};
-use torpor_model::Problem;
+use torpor_model::{Instant, MachineTime, Problem};
 
 use super::SEAT_BYTES;
 use crate::budget::no_room_for;
@@ -22,8 +22,8 @@ pub(crate) struct AwaitedBodies(Mutex<Line>);
 
 #[derive(Default)]
 struct Line {
-    /// With their bytes, in the order in which they last moved.
-    uploads: BTreeMap<u64, (Arc<Transfer>, usize)>,
+    /// With their bytes and when they first waited, in the order in which they last moved.
+    uploads: BTreeMap<u64, (Arc<Transfer>, usize, Instant)>,
     bytes: Tally<Tenant>,
     moves: u64,
 }
@@ -32,13 +32,18 @@ pub(super) struct Awaited<'a> {
     all: &'a AwaitedBodies,
     room: &'a Budget,
     place: Option<u64>,
+    since: Option<Instant>,
     /// In place of its seat.
     permit: Option<Permit>,
 }
 
 impl AwaitedBodies {
     pub(super) fn open<'a>(&'a self, room: &'a Budget) -> Awaited<'a> {
-        Awaited { all: self, room, place: None, permit: None }
+        Awaited { all: self, room, place: None, since: None, permit: None }
+    }
+
+    pub fn oldest(&self) -> Option<MachineTime> {
+        self.line().uploads.values().map(|(.., since)| *since).min().map(MachineTime)
     }
 
     fn line(&self) -> MutexGuard<'_, Line> {
@@ -55,7 +60,7 @@ impl Line {
     }
 
     fn remove(&mut self, place: u64) -> Option<Arc<Transfer>> {
-        let (upload, bytes) = self.uploads.remove(&place)?;
+        let (upload, bytes, _) = self.uploads.remove(&place)?;
         self.bytes.release(&upload.tenant, bytes);
         Some(upload)
     }
@@ -69,10 +74,11 @@ impl Awaited<'_> {
             self.permit = Some(permit.ok_or_else(|| no_room_for("bodies"))?);
         }
         let bytes = SEAT_BYTES + upload.progress().bytes;
+        let since = *self.since.get_or_insert_with(torpor_cell::now);
         let line = &mut *self.all.line();
         self.place.and_then(|place| line.remove(place));
         line.moves += 1;
-        line.uploads.insert(*self.place.insert(line.moves), (upload.clone(), bytes));
+        line.uploads.insert(*self.place.insert(line.moves), (upload.clone(), bytes, since));
         line.bytes.hold(&upload.tenant, bytes);
         while line.is_too_long(self.room.bound()) {
             let mut heavy = line.uploads.iter().filter(|it| line.bytes.holds_much(&it.1.0.tenant));

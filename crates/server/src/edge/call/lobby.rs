@@ -53,18 +53,13 @@ pub(crate) struct Lobby {
     thread: JoinHandle<Vec<Passed>>,
 }
 
-/// What the old program still has.
-pub(crate) struct Leaving {
-    pub table: Arc<ConnectionTable>,
-    pub timeouts: Timeouts,
-}
-
 impl Lobby {
     /// It takes `first`, what a `leaving` program passes on, and new connections while it has fewer than `room`.
     pub fn open(
         listener: &std::net::TcpListener,
         (first, room): (Vec<Passed>, usize),
-        leaving: Option<Leaving>,
+        leaving: Option<Arc<ConnectionTable>>,
+        timeouts: Timeouts,
     ) -> io::Result<Lobby> {
         let (listener, ends) = (listener.try_clone()?, Arc::<Closing>::default());
         let ended = ends.clone();
@@ -74,7 +69,7 @@ impl Lobby {
             let Ok(runtime) = runtime else { return first };
             runtime.block_on(async {
                 let Ok(listener) = TcpListener::from_std(listener) else { return first };
-                Attendant { listener, room, leaving, ends: ended }.run(first).await
+                Attendant { listener, room, leaving, timeouts, ends: ended }.run(first).await
             })
         };
         Ok(Lobby { ends, thread: std::thread::Builder::new().name("lobby".into()).spawn(run)? })
@@ -90,7 +85,8 @@ impl Lobby {
 struct Attendant {
     listener: TcpListener,
     room: usize,
-    leaving: Option<Leaving>,
+    leaving: Option<Arc<ConnectionTable>>,
+    timeouts: Timeouts,
     ends: Arc<Closing>,
 }
 
@@ -125,7 +121,7 @@ impl Attendant {
                     waiting.extend(socket.into_std().map(new));
                 }
                 _ = look.tick() => {
-                    let passed = self.leaving.iter().flat_map(|it| it.table.take_passed());
+                    let passed = self.leaving.iter().flat_map(|it| it.take_passed());
                     waiting.extend(passed.map(|it| self.wait(it)));
                 }
             }
@@ -142,8 +138,7 @@ impl Attendant {
             let due = sleep(peeker.requests.due() - now());
             tokio::select! {
                 (heads, arrival) = peeker.more(&socket) => {
-                    let Some(Leaving { timeouts, .. }) = &self.leaving else { continue };
-                    let look_up = |(index, head)| timeouts.of(head).map(move |it| (index, arrival, it));
+                    let look_up = |(index, head)| self.timeouts.of(head).map(move |it| (index, arrival, it));
                     lookups.extend(heads.into_iter().map(look_up));
                 }
                 Some((index, arrival, time)) = lookups.next() => peeker.requests.limit(index, arrival, time),
@@ -219,8 +214,13 @@ mod tests {
         let mut send = |bytes: &[u8], count: usize| {
             client.write_all(bytes).unwrap();
             for _ in 0..1000 {
-                let lobby =
-                    Lobby::open(&listener, (std::mem::take(&mut waiting), 1), None).unwrap();
+                let lobby = Lobby::open(
+                    &listener,
+                    (std::mem::take(&mut waiting), 1),
+                    None,
+                    Timeouts::default(),
+                )
+                .unwrap();
                 sleep(LOOK_INTERVAL);
                 waiting = lobby.close();
                 let requests = waiting.first().map(|it| &it.history.requests);

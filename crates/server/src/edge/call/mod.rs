@@ -25,14 +25,15 @@ use torpor_model::{Instant, Name, Problem, ServiceId};
 
 use self::addressing::{address, check_cluster};
 pub(crate) use self::admission::SEAT_BYTES;
+pub(crate) use self::awaited::AwaitedBodies;
 use self::cookies::Author;
 pub(crate) use self::held::{Caller, Holding};
 pub(super) use self::held::{Handover, Held, HeldStream, Transport};
-pub(crate) use self::lobby::{Leaving, Lobby};
+pub(crate) use self::lobby::Lobby;
 pub(super) use self::peeking::Requests;
 use self::response::{Ended, Rest, account, rejection};
 pub(super) use self::stream::Download;
-pub(crate) use self::timeouts::Timeouts;
+pub(crate) use self::timeouts::{OwnRows, Timeouts};
 use self::underway::{Opened, Underway, begin, new_ids};
 use super::arrival::ArrivalTime;
 use super::{Answer, Body, ConnectionSlot, Edge, Summary, headers, reply};
@@ -47,7 +48,7 @@ pub(crate) struct CallEdge {
     pub domain: String,
     pub names: Names,
     pub holding: Arc<Holding>,
-    pub awaited: awaited::AwaitedBodies,
+    pub awaited: Arc<AwaitedBodies>,
     pub inputs: Inputs,
     pub room: Room,
     pub metrics: Arc<Metrics>,

@@ -13,6 +13,7 @@ use crate::clients::{CallDraft, Stream};
 use crate::dice::{Dice, ms, secs};
 use crate::machine::Lag;
 use crate::network::Barrier;
+use crate::rare::{Rare, State};
 use crate::scenarios::{calls, forbid, measure, prepare, succeeded};
 use crate::setup::Setup;
 use crate::world::{Script, World};
@@ -64,14 +65,23 @@ fn calls_with_keys_keep_their_claims_over_a_handover_on_slow_disks() {
     holds(|world| resize(world, ms(300), true, "/sleep/4500/data"));
 }
 
-#[test]
-fn a_move_on_slow_disks_leaves_no_key_undecided() {
-    let mut world = World::new(Plan::default(), Setup::calm(3), Dice::new(0), None);
+fn undecided_at_a_move_on_slow_disks(seed: u64) -> usize {
+    let mut world = World::new(Plan::default(), Setup::calm(3), Dice::new(seed), None);
     world.nodes().for_each(|node| world.start(node));
     resize(&mut world, ms(400), true, "/sleep/1/data").unwrap();
     let codes = calls(&world).filter_map(|it| it.answer()?.code);
-    let undecided = codes.filter(|it| *it == Code::OutcomeUnavailable).count();
-    assert_eq!(undecided, 0);
+    codes.filter(|it| *it == Code::OutcomeUnavailable).count()
+}
+
+#[test]
+fn a_move_on_slow_disks_leaves_no_key_undecided() {
+    assert_eq!(undecided_at_a_move_on_slow_disks(0), 0);
+}
+
+#[test]
+fn known_issue_other_moves_on_slow_disks_leave_keys_undecided() {
+    let are_all_decided = (1..30).all(|seed| undecided_at_a_move_on_slow_disks(seed) == 0);
+    torpor_check::expect_failure("they outlast a key's wait", || assert!(are_all_decided));
 }
 
 /// Five members join five. The `drained` ones of those are told to go at once.
@@ -144,7 +154,18 @@ fn no_call_is_refused_at_a_move_to_a_single_new_replica() {
 }
 
 #[test]
-fn known_issue_a_removal_refuses_a_call_whose_body_is_still_coming() {
+fn known_issue_a_move_on_slow_disks_outlasts_the_wait_of_a_write() {
+    let are_all_answered = (0..30).all(|seed| {
+        let mut world = World::new(Plan::default(), Setup::calm(3), Dice::new(seed), None);
+        world.nodes().for_each(|node| world.start(node));
+        let _may_lose_a_lease = resize(&mut world, ms(600), false, "/sleep/9000/data");
+        !world.reached.contains_key(&State::Rare(Rare::WriteUnknown))
+    });
+    torpor_check::expect_failure("it waits 5 s", || assert!(are_all_answered));
+}
+
+#[test]
+fn a_removal_waits_for_a_call_whose_body_is_still_coming() {
     let mut world = World::new(Plan::default(), Setup::calm(5), Dice::new(0), None);
     world.nodes().for_each(|node| world.start(node));
     let (service, leaving) = (prepare(&mut world).unwrap().remove(0), NodeId(5));
@@ -160,9 +181,7 @@ fn known_issue_a_removal_refuses_a_call_whose_body_is_still_coming() {
     change_members(&mut world, churn::remove(leaving)).unwrap();
     world.wait_for_answers().unwrap();
     let codes = calls(&world).filter(|it| it.start >= since).filter_map(|it| it.answer()?.code);
-    let codes = Vec::from_iter(codes);
-    assert!(codes.iter().all(|code| *code == Code::RouteUnavailable), "{codes:?}");
-    torpor_check::expect_failure("only the edge knows of it", || assert_eq!(codes, []));
+    assert_eq!(Vec::from_iter(codes), []);
 }
 
 fn cut(world: &mut World, one: NodeId, other: NodeId) {
