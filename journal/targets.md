@@ -39,7 +39,7 @@ Ratios are against 0.5.0 (`994fd73c`). *Open* means that work on the target has 
 | | Bystanders' p99 rises by under a fifth | 1.4 to 2.0 times, with the command and the store on the nodes' cores | Missed |
 | | Twelve nodes restore at 70% of the disk's speed | One node writes code at 490 MB/s, a fifth of that. Twelve on three cores wrote mostly rows at 35 MB/s. | Missed |
 | The release | New features cost a plain call at most 3% | [18 quiet rounds](plain-call.md): a median of 54.2 µs against 54.3. Paired runs on a busy machine found 3.1% ± 1.4. Both were before HTTP/2 moved to `h2`, and before the nearest second clock. | About at the limit |
-| | A dormant service takes under 256 bytes | [181](idle-memory.md#pages-that-small-blocks-kept), in one run of a development build on a busy machine, with the setting made from outside | Met in that run |
+| | A dormant service takes under 256 bytes | [202 and 187](idle-memory.md#pages-that-small-blocks-kept) after a restart, in two runs of a development build on a busy machine. About 1,600 at 20 s after an import. | Met after a restart |
 
 ### On a quiet machine
 
