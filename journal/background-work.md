@@ -28,6 +28,15 @@ With 20,000 ticks, one run each: a p99 of 230 ms without the rest and 102 with i
 
 An entry also reserves at most 256 ticks now. That was not measured by itself. With both changes and at a load of 34, one tick of 15,000 still gave a p99 of 94 ms against 9.5, and 84 ms for calls without keys. Those make no commit, so we suspect a lack of CPU, which nothing here rations.
 
+### Rests cost ticks their grace
+
+A second reader gave one node 9,600 ticks beside two tenants' writes, and made every other sync take 15 ms. The last tick started after 2.9 s, against 1.1 s in 0.5.0.
+With a grace of 2 s, 2,788 were missed, and none in 0.5.0. The rest did not ask how much time the ticks had.
+
+A shard now rests only if the longest rests for all its waiting ticks would take at most half of the grace that its last claim had left.
+In one pair of runs with debug builds and a grace of 5 s, 2,312 ticks were missed before that and none after. The writers had a p99 of 146 and 136 ms.
+With the default grace, a shard with up to about 16,000 ticks still rests.
+
 ## Deletions
 
 | Option | Verdict |

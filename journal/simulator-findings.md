@@ -221,6 +221,7 @@ After those fixes, 150 random seeds from 62,000,000 held. These are open:
 | `slow-election`, 100, the only one of 40 | `Scenario` | The election took 11 s, and leases are extended for 8 s at most. Calls got `lease_lost`, and none a wrong answer. |
 | `sick-node`, 2 of 8 on three nodes and none of 8 on five | `Scenario` | Beside a throttled leader, the p99 after 3 s was 40 ms, against a bound of 15 |
 | `random`, 806 of an earlier build | `StoppedByLink` | Not traced. It does not repeat in later builds. |
+| `random`, 246 of an earlier build | `StoppedByLink` | The detour stood after 350 ms, but this seed's logs keep four entries, so the follower needed a snapshot. That came one row at a time and took over 2.7 s, and a renewal waits for its index. With the usual bounds, a shard would have to take over 16,384 entries or 32 MiB before the detour. |
 
 ## A wake that outlasts its lease
 

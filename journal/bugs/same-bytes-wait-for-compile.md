@@ -6,4 +6,6 @@
 
 **Fix.** Each tenant still has its own place, and the first build that ends does for all. The others are dropped.
 
-**Result.** In one run on real processes, the slowest of those uploads took 1.0 s. No test in the project covers it yet.
+**Result.** In one run on real processes, the slowest of those uploads took 1.0 s.
+
+**Test.** `an_upload_that_waits_for_a_compiler_takes_what_another_tenants_has_built`.
