@@ -93,11 +93,12 @@ its progress and its end to the script. Beside them ran keys that expire, and ba
 | Nodes | Jobs | Guests started | Faults | Broken |
 |---|---|---|---|---|
 | 3 | 3,937 | 6,585 | 15 | Nothing |
+| 3, at four times the rate | 10,398 | 16,594 | 14 | Nothing |
 | 5 | 4,862 | 8,206 | 21 | Nothing |
 | 3, with one wrong clock at a time | 5,112 | 8,518 | 16 | [One job started about 10 ms early](bugs/wrong-clock-shortens-delay.md) |
 
 The faults were kills and freezes of leaders and of all nodes, whole and partial cuts, killed cell hosts, and emptied disks. No job was lost, had too many guests or two at once,
-ran an old generation, or ran after its cancel. 130 ran again after a success, each beside a fault, as the manual allows.
+ran an old generation, or ran after its cancel. 181 ran again after a success, each beside a fault, as the manual allows.
 
 ## Wrong guesses
 
