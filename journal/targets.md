@@ -28,7 +28,7 @@ Ratios are against 0.5.0 (`994fd73c`). *Open* means that work on the target has 
 | A sick machine | Others keep twice their healthy p99, and 99.99% | [Five nodes, three quiet runs](../docs/performance.md#a-sick-node): 4.3 to 6.6 ms beside every fault, against a healthy 4.9 to 6.0. None failed. Ten nodes were not measured. | Met on five nodes |
 | | Background work keeps others' writes under 30 ms at p99 | [Three nodes on a busy machine](background-work.md), one run each: 20 ms beside a deletion and 94 beside a tick, against 10 to 13 | Met for a deletion, and missed for a tick |
 | Jobs | 10,000 a second for one service, 25,000 for many, and a start within 25 ms | On a quiet machine in three runs: 8,829 to 22,525, 9,416 to 15,846, and p99 36 to 175 ms to the end of the job. All were accounted for. That was before [a change that saves a quarter of the busiest thread](jobs.md#the-lanes-that-every-job-passes). | One service: met in one run of three. The others: missed |
-| | Ten million wait in 10 bytes each and no CPU. Another tenant's job starts within 100 ms behind a million. | Only small runs of a debug build, with five nodes on three busy cores: 216 bytes each for 500,000 jobs, with 290 ms of CPU a second against 270 without. Behind 100,000, the worst took 197 ms to its end. | Not measured at full size. The small runs miss. |
+| | Ten million wait in 10 bytes each and no CPU. Another tenant's job starts within 100 ms behind a million. | Only small runs of a debug build, with five nodes on three busy cores: 216 bytes each for 500,000 jobs, with 290 ms of CPU a second against 270 without. Behind 100,000, the worst took 197 ms to its end. One busy node of a release build took [6.6 bytes each for five million](jobs.md#what-holds-memory-at-rest), half of it a cache at its bound. Five replicas of ten million would take about 21. | Not measured at full size. The small runs miss. |
 | WebSockets | 200,000 idle ones on 0.2 cores, at 8 KiB each | 24 nodes refused some of them in three runs of three, [for want of room](websockets.md#an-idle-connection). That is mended, and one such node holds 9,915, but the full size was not run again. On a busy machine, [5,000 take 3.9 KiB each](websockets.md#figures) (12.2 with TLS), and no CPU that shows. | Missed |
 | | A million deliveries a second, with a p99 of 50 ms | [Three quiet runs](../docs/performance.md#websockets): 988,000 to 991,000 of a million that were offered, with 26 to 44 ms | Within 1.2% |
 | | Twice Pushpin's echoes and deliveries for each core | 17 to 21 times, and 8 times | Met |
