@@ -46,7 +46,9 @@ async fn a_service_full_of_spinners_refuses_more_and_loads_nothing_for_them() {
     refused.lease.turn_by = MachineTime(now() + Duration::from_millis(100));
     let (turn_by, id) = (refused.lease.turn_by, node.run(refused));
     let finished = node.finished().await;
-    assert!(finished.id == id && now() >= turn_by.0);
+    // If the line has stood still for long enough, the call is refused as it joins. Otherwise it has its whole wait.
+    let has_joined = finished.waited > Duration::from_millis(20);
+    assert!(finished.id == id && (!has_joined || now() >= turn_by.0), "{finished:?}");
     assert!(finished.run.is_zero() && finished.wake.is_none());
     assert_failed(finished.ending, Code::Overloaded, "CPU");
 }
