@@ -53,6 +53,9 @@ So `torpor.channels.Socket` reads a request's events inside an ordinary view.
 A preparation asked for eight times its sources, which for Python is more than the compilers' reserve, and only the reserve gives way. It now asks for at most the reserve at first, and for four times as much if it runs out.
 A node's first compile of an engine is still a large job, and takes its turn among the others.
 
+**Open.** That helps only where the reserve is large. A node of 4 GiB has 84 MiB, so the preparation runs out while it reads its 65 MiB of sources, and waits after all. With 16 GiB it passes.
+The test had first passed only because its node was sized from four cores of a large machine. It now sets the memory. Sources that are mapped, and not copied twice, might fit.
+
 ## Beside CPython
 
 `torpor-bench apps --services 60 --cpython PYTHON`, three times, on one core and with a load average of 90 to 130. Torpor is a development build, and each framework has its base. CPython 3.14 runs in gunicorn or uvicorn.

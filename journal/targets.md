@@ -2,17 +2,18 @@
 
 ## Release 0.6.0
 
-Ratios are against 0.5.0 (`994fd73c`). *Open* means that work on the target has not begun, and its figure is that of 0.5.0. [Where the time goes](where-the-time-goes.md) has the run on 400 machines.
+Ratios are against 0.5.0 (`994fd73c`). *Open* means that work on the target has not begun, and its figure is that of 0.5.0. [The peak on real machines](peak-on-machines.md) has the runs on 60 and 400.
 
 | Area | Target | Figure | Result |
 |---|---|---|---|
 | Correctness | No known loss or wrong answer | The known losses are mended. The [known issues](../README.md#known-issues) have what testers found beside them. Top-level code [has its settings](prepared-revisions.md). | Met in part |
 | | What every release stored opens whole, and 0.5.0 switches under load with nothing lost | Three stores of 0.5.0 open. Nine [switches under load](one-format.md), four of them with faults, lost nothing. None had Python services or another engine. | Met |
-| The peak, on 400 machines | By the map: 99.99% | 99.991% in 15 s, and 99.88% in the first 5 s after a cold restart | Open |
-| | Its wake p99: 1.2 times the floor's | 3.3 times: 83 ms against 25 | Open |
-| | Random entries: 99.95%, and 180 ms | 99.60%, and 235 ms | Open |
-| | 50,000 wakes in one second: 99.9% | Of 47,394: 99.989% by the map, and 97.8% at random entries | Open |
-| | By the map at 600,000 a second: 99.9% | 96.4%, with load machines that were too small | Open |
+| The peak, on 400 machines | By the map: 99.99% | 99.11%, in [one run](peak-on-machines.md#400-machines) on machines where the floor itself had 90%. On [60 machines](peak-on-machines.md#60-machines), with an earlier build: 100%, 99.995% and 100%, where 0.5.0 had 99.6% to 99.9%. | Missed |
+| | Its wake p99: 1.2 times the floor's | 664 ms, and the floor had none. On 60: 70, 64 and 64 ms against the floor's 27, 64 and 26, and 0.5.0's 152 to 256. | Missed |
+| | Random entries: 99.95%, and 180 ms | 90.1%. On 60: 100%, 100% and 99.69%, with 99, 99 and 362 ms. | Missed |
+| | 50,000 wakes in one second: 99.9% | Of 47,394: 99.96% by the map, and 84.5% at random entries | Met by the map |
+| | By the map at 600,000 a second: 99.9% | 79%. At the same rate for each node, 60 machines had 99.985% or more. | Missed |
+| | With a frozen node and a power cut | Not played | Open |
 | The peak, in the rig | A p99 of 0.6 times when busy and 0.45 when weak. Under 0.1% fail at 1,500 a second. No late answer in an overload. | [1.18 times when busy, and 0.34 when weak](#on-a-quiet-machine). With the hop at 1,500 a second, 9% to 25% fail, against 26% to 41%. [One flood of ten](deadline-rule.md) had late answers. A flood's successes have [a p99 of 62 ms after its first second](deadline-rule.md#hurried-calls), against 85, and about 430 with that second, on a busy machine. The rig was not run again. | Met when weak. The rest is missed |
 | Calls for each core | The waking mix 3 times, and the settled mix twice | Waking: [2.9 times](#on-a-quiet-machine), at 498 calls a second a core. The settled mix was not timed. Since then a waking call takes [about 12% less CPU](real-call-roofline.md), on a busy machine. | Missed by a little |
 | | Waking JavaScript: 5 times workerd. Half the warm CPU for the API and the page. | 0.27 times workerd, in one run on a busy machine: five times is [out of reach](real-call-roofline.md#the-roofline). [On a busy machine](real-apps.md#a-hono-api-and-a-page-against-050), the API takes 0.52, 0.40 and 0.37 times the warm CPU, and the page 0.50, 0.33 and 0.36. | workerd is missed. Half is met by the median |
@@ -67,7 +68,6 @@ The waking load has half the services and half the cores of its full size, and e
 Every run of `c9baea5f` had two to five calls with no answer. The load tool then did not resend a request that crossed a `GOAWAY`, which is the likely cause, and is mended.
 
 **Where the time goes now.** With real apps a call takes 2 ms of a core, where it took 5.7. On weak machines the tail is at the floor. On evenly busy ones it is twice the floor, as before, and the hop still overloads them.
-The run on 400 machines has not been repeated.
 
 ### A small guest on eight cores
 

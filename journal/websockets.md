@@ -100,6 +100,7 @@ An event stream's first request cannot be told from any other `GET`, and so does
 | **Each node may hold what the others leave, and closes its newest beyond that** | Taken. An idle node tells its count every 5 s. The same step applies a quota that is lowered. |
 
 A burst at several nodes passes the quota until each has its next grant. The leader counts only what it has allowed, so the excess is closed where it came last.
+That is slower than it should be: a burst at three nodes left 110 open under a quota of 60 after 5 s, and 60 after 14 s. It is not traced.
 Deliveries are known only once a publish has succeeded. So they are a debt of the node that published, as CPU is, and no publish is cut short, which would break the promise.
 An open socket is billed every 9 to 10 minutes, since each bill writes its service's row.
 

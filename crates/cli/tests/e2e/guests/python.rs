@@ -358,7 +358,21 @@ fn sqlite_has_local_time() {
 #[test]
 #[ignore = "needs Python and its registry"]
 fn a_change_of_a_secret_passes_another_tenants_endless_top_level_code() {
-    let cluster = Cluster::start(1);
+    change_a_secret_beside_endless_code("16GiB");
+}
+
+#[test]
+#[ignore = "needs Python and its registry"]
+fn known_issue_on_a_small_node_a_change_of_a_secret_waits_for_endless_code() {
+    torpor_check::expect_failure("the reserve is too small", || {
+        change_a_secret_beside_endless_code("4GiB");
+    });
+}
+
+fn change_a_secret_beside_endless_code(memory: &str) {
+    let mut cluster = Cluster::start(1);
+    cluster.configure(0, "memory", memory);
+    cluster.power_cut();
     cluster.cli(&["new", "app", "--language", "python"]).ok();
     append(&cluster, "app.py", "\nimport os\nwhile os.environ.get('KEY') == 'endless': pass\n");
     add_tenant(&cluster, "other");
