@@ -100,8 +100,9 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} cannot write all of its log"}
       # Only the node that a backup's command has reached knows of it, and only until that node restarts.
+      # So this one looks back until TorporBackupOld has taken over.
       - alert: TorporBackupStalled
-        expr: time() - (max(max_over_time(torpor_backup_followed_timestamp_seconds[1d])) > 0) > 300
+        expr: time() - (max(max_over_time(torpor_backup_followed_timestamp_seconds[28h])) > 0) > 300
         labels: {severity: critical}
         annotations: {summary: "The newest continuous backup is {{ $value | humanizeDuration }} old"}
       - alert: TorporBackupOld

@@ -188,6 +188,8 @@ fn prometheus_accepts_the_metrics_and_the_rules() {
     let text = File::open(cluster.path("metrics")).unwrap();
     run(Command::new("promtool").args(["check", "metrics"]).stdin(text)).ok();
     run(Command::new("promtool").args(["check", "rules", &repo("deploy/alerts.yml")])).ok();
+    run(Command::new("promtool").args(["test", "rules", &repo("crates/cli/tests/alerts.yml")]))
+        .ok();
     let open =
         cluster.control(0, "/metrics").header("accept", "application/openmetrics-text").send();
     assert!(str::from_utf8(&open.body).unwrap().contains("# TYPE torpor_calls counter"));
