@@ -59,3 +59,7 @@ An independent audit damaged each file of a folder in four ways, and failed or k
 ## What remains of the notes
 
 Logs and backups of format 3 have entries and a row for them. The entry now changes nothing, and nothing reads the row.
+
+## Order, and interrupted restores
+
+Backups are numbered as they are made, so no clock can change their order. `backup.json` is the newest, and is written last. If a restore is killed, the next one into that folder removes what it left, unless something there has changed since.

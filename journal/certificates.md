@@ -46,3 +46,9 @@ was due in 100 days. One wrong clock was enough for the throwing away.
 A certificate from the authority is now judged by no clock. If the shard's time lies outside its life, its renewal counts from its start, or a wrong clock would order one every 5 s.
 For the way back, each order has a second index row with the time of its last change, and the latest of those shows a setback. Looking at the last due time would not:
 a retry in 30 days and a renewal in 60 look alike there.
+
+## Costs, and names with two hyphens
+
+A cached certificate takes about 7 KiB, and a signature with RSA 4096 about 6 ms.
+
+No new tenant can have `--` in its name, as the services of a tenant `shop--acme` would lie under `shop--acme.apps.example.com`, and could share its [cookies](../docs/security.md#cookies).

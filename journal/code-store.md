@@ -99,3 +99,36 @@ more services with their own code to wake, so it measured the cache of loaded co
 
 Two more figures of the run with 2 million services misled: memory just after the import, which grew by 570 MiB from 200,000
 services, and idle CPU. [Memory after an import](idle-memory.md) explains both.
+
+## Records, damage and caches in detail
+
+| Path under `data` | Holds |
+|---|---|
+| `code/packs/*` | Records, end to end, up to about 128 MiB a file. A pack is only appended to or deleted. On a full disk it may be cut shorter, or get holes where dropped records were. |
+| `code/index` | A hash table from a record's name to its place: 32 bytes a record, and at least a third full once it has grown |
+| `code/checkpoint` | How much of each pack the index covers. A start reads only what was written after it. |
+
+Each component is one *record*, which holds its native code and the rest of the uploaded bytes. What every wake reads is compressed with LZ4, and
+all else with zstd. Each part has a checksum. A component's data is stored in both, so that damage to the native code loses nothing, unless it has over 4 MiB of native code.
+Services on [one interpreter or template](../docs/shared-code.md) also need two shared records, which a node stores once.
+
+A node keeps nothing in memory for a record. It reads the index into the page cache after it starts, so that a wake costs one read from the disk.
+
+The index and the checkpoint can always be made again from the packs:
+
+| Damage | What the node does |
+|---|---|
+| The index or the checkpoint is lost | Makes them again before it starts |
+| The index gives read errors that do not pass | Makes it again in a new file |
+| Some slots of the index are damaged | Searches the packs for code that no peer gives it, and logs `CodeFound`. It also searches before it tells a peer that it lacks some code. |
+| A record's header is destroyed | Makes that record again from its uploaded bytes, if those have the right digest |
+
+Collection allows for a damaged index too. It looks in all packs for named code that has no slot, and frees no shared record until all of that is found.
+It reads a pack's headers before it deletes that pack. It keeps a pack from which it cannot read a named record. While any named code is missing, it also keeps each pack that it cannot read to its end.
+
+An archive is stored uncompressed, in blocks of 4 KiB with a checksum each, and only once if the service's base has it too.
+
+A first wake of 16 KiB or more that is not in the page cache bypasses that cache, given `io_uring` and Linux 6.5. Code that wakes again is read
+through the page cache. A sixteenth of each host's cache, up to 16 MiB, is set aside for these reads.
+
+Uploads that arrive together go to each replica in one request, and share one sync. A replica that has not stored one 2 s after a quorum has is left to fetch it. No move or recovery counts on a copy that was found damaged. A node asks its peers for lost code every 10 s. A round of collection takes 8 bytes of memory for each component.

@@ -104,3 +104,12 @@ The second build also keeps no first wake while a storm lasts, where each host h
 | Now | 0; 5.6 / 52 | 0; 5.7 / 99 | 50%; 724 / ∞ |
 
 So a core wakes about 100 of the mix a second. The gain is that of [the interpreters' images](wake-memory.md). A run on 32 cores did not finish in the time that we gave it.
+
+## Misses and supplements in detail
+
+| Step | What happens |
+|---|---|
+| A *miss*: a guest comes to a cold function | The host reads and verifies that function's piece. The guest waits, and other guests run. That counts as `run` in `Server-Timing`, but not toward the guest's CPU limit. |
+| About a second after a miss | The node copies the function into the record's *supplement*, which later wakes read too. It holds up to a quarter of the cold code, and at most 2 MiB. It stays on that node, and is made again if it is lost. |
+| 256 calls on one host | The host loads all cold functions in the background. |
+| A piece is missing or damaged | The guest waits for the [repair](../docs/code.md#repair), until its deadline. If the repaired record is divided into other pieces than the one that the guest began with, the call fails with `lease_lost`. |

@@ -63,3 +63,19 @@ tenant's calls with keys all succeeded, `/readyz` was always 200, and after `kil
 
 `scripts/test --only cli/e2e storage --include-ignored` runs these floods on smaller disks. Those without a quota need `unshare` and
 `nsenter`, and fail where a user may mount nothing.
+
+## Reservations and the spare in detail
+
+A call that finds no room waits for up to 2 s only while the other calls run for under 300 ms each. Writes that come together take turns near the quota. On a disk of 1.5 GB, about 850 calls with keys and the default limit can act at once.
+
+Once calls have kept their room for 300 ms, their nodes tell the tenant's shard, and all shards leave that room alone, also after an election. An upload, or a write of a call without a key, is refused if it would take that room.
+
+| State | What the node does |
+|---|---|
+| Tenants are near their limits | Merges away deleted and replaced rows, for up to a tenth of the time. A merge frees its inputs as it goes, so it needs little room. |
+| The disk is short | Collects uploads that nothing has named for 10 minutes, or for 15 s if no quorum has room. It keeps shorter logs, and gives up snapshots and splits once half of the reserve is gone. |
+| Something else has taken every block | Goes on in a *spare* of 64 MiB, or a sixteenth of a small disk, that its store holds inside its file. A collection may borrow three quarters of it, to free code. It empties a larger pack in steps, and punches holes in one whose records are too large for that. |
+| The spare is used up too | Logs `DiskFull`. Its writes wait, so it stops leading and is not ready. It logs `DiskHasRoom` and catches up as soon as there is room. |
+| It starts on a full disk | First frees the blocks that its last process had taken and not used. If that is too little, it also drops the applied part of its logs, except for the last 2 MiB in all, or less on a small disk. |
+
+On Btrfs, Torpor turns copy-on-write off for a store that it creates.

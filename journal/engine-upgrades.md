@@ -37,3 +37,18 @@ that does not.
 
 Code that a whole pass could not obtain stops counting. Otherwise one component that is lost, or that the new engine
 rejects, would keep all its replicas unready for ever.
+
+## Who compiles what, one node at a time
+
+1. A node that starts with another engine votes and forwards calls, and leaves running them to the other replicas.
+2. It fetches native code from replicas that have the new engine. What none has, it compiles from the uploaded bytes, at
+   low priority and on all its cores.
+3. It is ready when it has everything.
+
+So a shard's first node compiles each component, and the others only copy. Services that [share an
+engine](../docs/shared-code.md) need one compile between them. Replicas that are upgraded together divide the work, with some
+overlap. A restart in the middle loses only the compiles that were running.
+
+**Deploys go on.** A replica with another engine than the upload's entry compiles the component itself, and the upload
+waits for that. A replica that misses it stands aside until it has caught up. A [hot service](../docs/hot-services.md) runs on
+an entry only once its code is there, and is forwarded until then. The entry compiles that code itself if no replica has it for the entry's engine.

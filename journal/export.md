@@ -35,3 +35,7 @@ One one-core node of a development build, Rotel and a client shared three cores 
 | The whole front, which mostly shows the machine's load | 217, 506, 167 | 529, 180, 165 |
 
 Rotel took every span, at up to 2,400 calls a second. Higher rates were not tried.
+
+## What a span costs
+
+A call's export takes about 11 µs of CPU. To hide secrets in a path, a node reads a service's history from its shard, once for each generation. Finding former secrets can take milliseconds, so each tenant has 250 ms of CPU for that in a request of about 1,000 spans. In the queues, calls that had no generation have one share between them.

@@ -75,3 +75,24 @@ Both have their first bounds again since the gate [lets bursts pass](bugs/gate-c
 - One base serves all holders. A base for each would let the gate use the median, also where zones are unequally far.
 - The gate sits in the core, so a refusal still costs the reading of its body.
 - Other traffic is no constant yet: 250 envelopes a second for a steady node, 430 with usage reports, and 560 when the network is slow.
+
+## The rules of lines and windows in detail
+
+```text
+client ─► door ─► line for the core ─► window ─► (hop) ─► line for a cell ─► cell host's CPU
+```
+
+A line is overloaded once it has refused over a quarter of its calls for 400 ms, and until that share has fallen. A long wait would serve no further call then.
+A call thread or the gate is overloaded at once if calls come twice as fast as it passes them on, and have done so for 100 ms.
+
+Calls are hurried where no single line can see the overload:
+
+| Which calls | While |
+|---|---|
+| A tenant's, at one entry | The door and all lines behind it have together refused over a quarter of them for 400 ms |
+| All at one cell host | It has refused that share of the calls of tenants that have hardly any waiting, with eight or more tenants ready to run. It ends once the host is idle for 20 ms. |
+| Those with a `Torpor-Timeout-Ms` at one entry | Its packets queue for over an eighth of the time that they have left |
+
+**A stall is no overload.** The time that an order lay unread in a cell host does not count toward the second. A call thread that did not run for 25 ms or more gets twice that time to catch up, and a second at most.
+
+A full network refuses nothing by itself, and a refusal from a queue costs many times as much as one at the edge. A call that is let wait at the gate goes on within 100 ms, unless a trial finds a flood by then. One that the entry can run itself does not wait there.

@@ -60,3 +60,24 @@ By Zipf's law that is about 8% more misses among all calls. It is the next step 
 
 **Pages of 4 KiB.** A JavaScript app changes 0.7 to 4 MiB of such pages, but they lie all over the base's heap, so its file takes 3 to 5 MiB. Mapping each run would take over 100 mappings.
 Writing the scattered blocks in each call would keep about 1.6 times as many services, and add 0.5 MiB to each waiting call.
+
+## The rules for keeping an image
+
+| The image differs from its base in | What a wake does | The image is kept expanded after |
+|---|---|---|
+| Up to 512 KiB | Keeps the image. Each call writes it over the base, which counts toward its `cpu` limit. | Eight calls, if the image is over 32 KiB and the base over 512 KiB |
+| More | Expands it into one of the base's spare files. Calls map that file until another wake takes it. A base keeps three spares, and up to eight while wakes overlap. | A wake that is the service's third call or later |
+
+Calls are counted for each host, and the counts halve every minute. A node sends a service's calls to the same host until that host is much busier than the others.
+
+A call to a *kept image* reads and expands nothing. It starts as fresh as any other: the host puts back each page that the last call wrote.
+
+- A kept image has only the 64 KiB pages that differ from its base, and shares the five longest unchanged runs. With the pages that its calls write, that is 3 to 6 MiB for a JavaScript app.
+- Kept images lie in memory alone: in what loaded code leaves of the host's [cache](../docs/code.md#in-memory), in up to three quarters of the memory for [guests](../docs/operating.md#sizing), and in what guests with much data leave of the pages that a host keeps between calls. So a node with many active services uses more memory. Guests take theirs back at once, and images then keep up to half of the cache.
+- A host keeps up to 2,048. When it has no room, a service displaces only images that save under half as much work for their size.
+- Calls that only wait [count with the pages that they have touched](../docs/streaming.md#many-calls-at-once), so they evict little. Making images takes at most an eighth of a host's time.
+- An image goes four to five minutes after its last call, with its mappings and its descriptor.
+
+Each host loads engines with over 1 MiB of code as it starts, and within about a second of their upload. It does so for up to eight,
+while 96 MiB of its [cache](../docs/code.md#in-memory) are free, and logs `EngineReady`. Any other engine, or one that has had no call for an hour,
+is loaded by its next wake. That takes about 0.1 s for an interpreter.

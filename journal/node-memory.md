@@ -57,3 +57,13 @@ as many cells as fit, and one spare for every four.
 
 Dropping the body of a forwarded call that found no room left its client without an answer until the deadline. The body's size chooses a message's lane,
 so the body now stays until the core has refused the call.
+
+## How the parts are divided further
+
+| Part | Of the memory | Least and most, in MiB |
+|---|---|---|
+| Clients. In sixteenths: 8 for large heads and bodies of calls, forwarded ones too; 2 as a reserve for responses; 2 for open calls; 3 for the call listener's connections, and 1 for the control listener's. | 1/7 | 96 to 4,096 |
+| Groups' Raft logs. One group keeps at most a quarter of this part, or 32 MiB, and more while a follower is behind. | 1/32 | 16 to 256 |
+| Guests, divided among the cell hosts. Of what a host has beyond 128 MiB, 5/13 is for pages that it keeps between calls. | The rest | |
+
+With less than 1.5 GiB a core, a node gives freed memory back at once.

@@ -85,3 +85,35 @@ The causes come from profiles on two cores, taken before these changes. What rem
 | `deploys` | The listener cannot hold 1,000 waiting clients. The rest get about 100,000 refusals on the one control thread, which took a quarter of the CPU. |
 | `firings` | Their batches fill the core's turns and the thread that applies entries. |
 | `all` | The six cores are saturated. Nothing was changed for this. |
+
+## The thresholds behind the causes and queues
+
+| Where | Cause | Meaning |
+|---|---|---|
+| Edge | `core_queue` | The tenant's window at the [door](../docs/overload.md#the-gate) is full, or this call has waited [too long](../docs/overload.md#refusals) for its thread or the core. The thread refuses only while over 512 calls are late, and only tenants that have many of those. |
+| Entry | `network` | The [gate](../docs/overload.md#the-gate) is closed, and the call would wait there for over 60 ms, or 15 ms in an overload. A tenant with few calls gets twice that. Or no holder's [window](../docs/queues.md#large-clusters) has had room for 500 ms |
+| Holder | `route_queue` | 256 routes are being read, and that takes over 50 ms. The tenants with the fewest reads are not refused. |
+| Holder | `route_wait` | The route was not read within 500 ms, or by a short deadline beside 32 reads or more |
+| Ledger | `ledger`, `leader` | The tenant's [large outcomes](../docs/queues.md#the-way-to-a-shard) are backed up. Or claims take over 50 ms with 256 waiting at the leader, and this tenant is not among those with the fewest. The answer is `undecided`. |
+
+| What | Rule |
+|---|---|
+| Streamed responses | Their windows take only spare room for bodies: half of it for one tenant, and a quarter for windows over 64 KiB. A stream that finds none keeps its seat, and has a window of 2 KiB. |
+| Cell hosts | One in eight is kept quiet for tenants that hold few cells. While more than three calls are waking on a host, calls whose code is loaded go first there, within their tenant's share. |
+| Responses of 2 to 16 KiB between nodes | Once a tenant's queue for over 100 ms on the way to an entry, their holder lets it have under way only what that way has carried in 300 ms. Its other calls there get `overloaded`. With two such ways, that holds on each that carries such responses of it. That ends 500 ms after the queue. |
+| Calls wait for their bodies | They hold no seats, and have one tenant's share of the room between them, whatever their names. Their heads may take a quarter of it. Beyond either, those that have not moved for the longest get `overloaded`, unless their tenant holds little. |
+| A call thread serves several tenants | Each may send 24 MiB a second of bodies over 16 KiB with keys, and 12 MiB at once. More get `overloaded`. Tenants count as one until a call with a key has run for them there. |
+
+One compiler is kept for small uploads, and goes to the tenant whose present uploads have had the least time.
+
+Over HTTP/2, a refusal at the [door](../docs/overload.md#the-gate) costs about a twentieth of a trivial call, if the request states a length under 64 KiB and the client's window is 1 MiB or more.
+Any other costs a sixth or more.
+
+| Queue | Holds | Bound | When it is full |
+|---|---|---|---|
+| `call_connections`, `control_connections` | Open connections. Each counts for the tenant of its latest request, and by its size if memory is the tighter bound. | Sized, shared | Those that keep the node waiting [are closed](../docs/queues.md#connections). A tenant over its share gets `overloaded`, unless idle ones give way. |
+| `open_name_lookups` | Requests for a [host name](../docs/domains.md#for-the-operator) that the edge has not cached. Those whose tenant is unknown count as one tenant's. | 4,096, shared. Of those, 2,048 may wait for a leader, for 500 ms, and shards share that room. | `overloaded` |
+| `body_bytes` | Requests from their first byte, and responses until their client or their caller's host has read them, if their bodies are over 2 KiB. A request's head counts beyond 3 KiB, with 128 bytes for each header. | Sized, shared | A request gets `overloaded`, or `route_unavailable` if it was forwarded. A response goes to the reserve. |
+| `upload_bytes` | Bodies at the control listener, and its answers of 1 MiB or more | Sized, shared | `overloaded`. Transfers that have stalled for 2 s, or are slower than 8 KiB a second, then give way to its repeat: first its own tenant's. |
+| `outbound_connections` | Guests' open requests to servers, and their TCP connections. Connections that only wait for their servers to close use what is left, and a sixth more. | Sized, shared | The request or the connection fails at once. Those that wait give way to a new one: the tenant with the most loses its oldest. |
+| Large outcomes | Recorded outcomes of over 8 KiB, on their way to a repeat of their key | [A window](../docs/queues.md#the-way-to-a-shard) | The repeat waits, until its deadline. So it does while the link is too slow for its outcome to come in time, or while its tenant's callees' answers pile up before a cell host. |

@@ -97,3 +97,12 @@ The suspension lowers a shard's floor, so each reports the highest that it has h
 - A token that format 5 erased with its tenant has left nothing, and the audit trail keeps only a tenant's last 1,000 entries. A repeat with such a token's `secret` makes it again.
 - A tenant that 0.4.0 revived is suspended if its shard later goes back to before the upgrade. The two histories look the same.
 - The simulator's stand-in for format 5 is a planted bug, which no released program has. So its scenarios are tests (`sim/scenarios/recovery/copies/old_deletions.rs`), and no sweep reaches them.
+
+## What earlier versions lack
+
+| Format | Version |
+|---|---|
+| `charter.json`, in the credentials | 4. Versions 1 to 3 are read. Versions 1 and 2 have shorter IDs of groups. Version 1 also lacks the origin of the operator's token. |
+| Native code | 3. It holds a component, or [its core module](direct-modules.md). |
+| Updates of credentials | 1, as the `/v1` of their path. After one, `node.pem` also holds the key, which 0.2.0 cannot use. |
+| [Backups](../docs/backup.md) | 6. Versions 1 to 5 are read, and their folders take further backups. Versions 1 and 2 do not record the key of secrets. Version 1 has each key as it was when its own shard was copied. |

@@ -110,3 +110,20 @@ since its start. Every reboot counts as such a case, since no disk [proves itsel
 
 The root's leader probes 20 members a second in turn, whatever their number. Having nodes report their neighbours would
 notice a death sooner at 1,000 nodes than the 50 s of one round, but a node is replaced only after five minutes anyway.
+
+## Details of moves and splits
+
+- Beyond that, a shard's replicas are spread over as many zones and machines as possible. Members whose
+  addresses have the same host count as one machine. A small zone's nodes hold more than a large one's.
+
+- A leader that does not hear the nodes of a move hands the lead to a replica that does.
+- No replica is copied onto a disk that is [short of room](../docs/storage.md#the-reserve) or [hangs](../docs/disks.md#slow-disks), and no shard is split beside one. A move that meets one is
+  given up after 10 s, and its copy is collected. Once three moves have filled a node's disk, it gets no copy for 10 s. That pause doubles with each further one, up to ten minutes.
+- A move can lower a shard's quorum, as from four replicas to three or from two to one. Unnoticed damage could then lose data. So the replicas that stay first [scrub](../docs/disks.md#the-scrub) their store and code, at up
+  to 128 MB/s, and mend any damage from the others. They log `ReadingBack`.
+- A node that finds damaged rows exits, which could cost the shard its quorum. So if the replicas that leave are down, and no
+  other can be spared, that scrub is done only for a move that leaves fewer replicas than the quorum was.
+
+Each replica copies the shard's rows, recorded outcomes included, while the shard goes on. That takes as much disk again as
+the rows have, but none for code. The pause at the end is the same short one at any size, as for a move. A replica that was
+down during the copy makes its own afterwards, and leaves the shard's calls to the others meanwhile.

@@ -46,3 +46,8 @@ We first ran them in turn. The machine's speed then hid the gain, and five of si
 
 A trace of a wake's system calls showed both `mprotect` calls, over 5 MB of code for JavaScript. Giving a memory its image is the host's work inside the guest's first turn, and outlasts two ticks.
 In profiles of second calls, `mprotect` had 6% of the host's samples for JavaScript and 5% for Python. Ticks now pass that step by. It happens once in a call, so no guest can loop on it.
+
+## How a turn ends
+
+A timer ends each of a guest's turns. Most code checks for that at every call and loop. A shared engine that runs directly has no such checks: the timer's signal suspends it.
+If the signal keeps arriving while the host's own code runs, the guest's pages are made non-executable, so that it stops as soon as the host returns to it.

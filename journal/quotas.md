@@ -103,3 +103,25 @@ earlier. Replicas that were upgraded at different places in the log therefore ha
 ## Usage
 
 A row per call would put a replicated write behind every wake. Nodes sum in memory and report [in batches](usage.md).
+
+## Shares, counts and reports in detail
+
+A tenant's services lie in many shards. Each reports its growth to the tenant's own shard, so the total can be off by 64 KiB for each shard. Near the quota, Torpor therefore *counts*: it asks every shard.
+
+Until the first count after an upgrade, a restore, a recovery or a change of quotas, calls are judged by the last known total. Near the quota, a key-value write skips its wait for earlier writes if its call has under 800 ms left, or once 12 MiB of writes wait behind it.
+
+The leader of the tenant's shard gives each node a share of `concurrent_calls`: what the node wants while there is room, and equal shares when there is not.
+A node renews its share once a second, and gives it back as its calls end. While new calls keep coming, it keeps the share until their number has halved, and then gives the rest back within 300 ms.
+
+| Case | What happens |
+|---|---|
+| A call is beyond its node's share | It waits for at most 100 ms while the node asks for more. It gets 429 only if the leader has just said that there is no more. That answer stands for up to 1.5 s while calls come less than 25 ms apart. |
+| A node has no share | It may always run one call of the tenant, and up to five before it has asked. So the tenant can pass its quota by that much on each node. |
+| A node has had no call of the tenant for a minute | It has forgotten the quota. It asks once it has more than four calls, or has had calls for 100 to 200 ms. Calls beyond the fifth wait for the answer, unless it has asked within 10 s. They are admitted if that takes over 100 ms. |
+| A node has to ask about eight tenants or more | It gets the list of tenants with quotas from the root's leader. It asks about an unlisted tenant only for calls beyond the fifth. |
+
+Once a node has had more than five calls of a tenant in a second, it asks the leader of that tenant's shard for a share of `calls_per_second`, and again each second. It gets what it asks for plus a part of the unused rest, or an equal
+share if the quota is too small for all nodes. No call waits for that.
+
+Unreported sums outlast a kill of the node, in a file beside its [witness](../docs/disks.md#the-two-witnesses) in `/dev/shm`. A node that cannot write that file logs `UsageNotKept`.
+A node that is being removed waits up to 30 s for its last report, and `torpor up` keeps the file in its folder while it is stopped.

@@ -79,3 +79,8 @@ signing, keeping and spreading notices take about 450 lines, and the command's d
 - A recovery by an earlier release has no notice. Machines that missed one, and a later rotation too, still cannot be told.
 - Each envelope carries a recovery epoch, which is 3 bytes until the first recovery.
 - A member that neither answers nor refuses the connection adds up to 500 ms to another's start.
+
+## Where notices are kept
+
+A recovery begins with a signed *notice*, which lists the members that answered. Nodes keep it in `notices-1.json`, with their credentials and in their data folder, where a spare file holds room for it.
+A node asks members for notices when it starts, and every 2 s while it lacks a link. That works after a rotation of the certificates too.

@@ -81,3 +81,11 @@ are 500 keyed calls, one at a time, on one node with ext4 on a virtual disk, as 
 | Now | 1,000 | 1,000 | 0 or 1 |
 
 So the second sync was nearly half of a commit's time on the disk, and 0.8 to 1 ms of each keyed call.
+
+## The roll call's rule
+
+In a *roll call*, a node asks the other replicas what they have. The answers are enough if the replicas that are silent or have lost their disks, plus one old disk, are fewer than a quorum.
+They are also enough if all answer, and fewer than a quorum have lost their disks.
+
+A shard's only replica asks all other members instead, as its disk may be from before they took the shard over. So after a reboot it waits for those
+that are invited or drained, and down. If it is the root's only replica too, as during a first growth or after a drain down to one node, the others may have missed that. It then waits even while they run.

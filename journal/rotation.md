@@ -58,3 +58,7 @@ A token was checked when a request's head arrived. On real processes, a body tha
 
 The price is one more read of the token for each change, and 2 s for each revocation. A change that a leader took in time may still commit
 later, but before anything that was asked of that shard after the acknowledgment.
+
+## What a node keeps and checks
+
+Each update names the credentials that it replaces, so one that arrives late undoes nothing. Members tell each other the newest token's digest, with the authority's signature, before anything else crosses a link. A node also keeps that digest in its data folder and beside its witness, in files that end in `operator-token-1.json`.

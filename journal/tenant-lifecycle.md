@@ -54,3 +54,7 @@ The tenant's own shard can go back too, into the middle of a deletion that the o
 So a shard that has finished that deletion does not outbid it.
 
 That left the services and outcomes that came back to answer until the round reached them. [ownership.md](ownership.md) ends that.
+
+## How long the orders take
+
+Suspending and resuming usually take under half a second. A deletion takes about 5 s, plus commits in the tenant's largest shard: one for each 256 KiB of its data, for each 20 services of any tenant, and for each 1,000 keys.
