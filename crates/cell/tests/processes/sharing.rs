@@ -26,9 +26,18 @@ fn holder(mebibytes: u64) -> Vec<u8> {
 async fn a_service_full_of_spinners_refuses_more_and_loads_nothing_for_them() {
     let mut node = Node::start(&[PROBE, HELLO, HELLO_P3]).await;
     text(node.call(get(PROBE, "/counter")).await);
-    (0..3).for_each(|_| _ = node.run(get(PROBE, "/spin")));
+    (0..7).for_each(|_| _ = node.run(get(PROBE, "/spin")));
     assert_eq!(text(node.call(get(PROBE, "/counter")).await), "1");
+    // The eighth fills the service. The next call is first in line, so it joins and has its whole wait.
+    node.run(get(PROBE, "/spin"));
+    let mut refused = get(HELLO_P3, "/");
+    refused.lease.turn_by = MachineTime(now() + Duration::from_millis(100));
+    let (turn_by, id) = (refused.lease.turn_by, node.run(refused));
     (0..20).for_each(|_| _ = node.run(get(PROBE, "/spin")));
+    let finished = node.finished().await;
+    assert!(finished.id == id && now() >= turn_by.0, "{finished:?}");
+    assert!(finished.run.is_zero() && finished.wake.is_none());
+    assert_failed(finished.ending, Code::Overloaded, "CPU");
 
     let cancelled = node.run(get(HELLO, "/"));
     node.hosts.cancel(HOST, cancelled);
@@ -41,16 +50,6 @@ async fn a_service_full_of_spinners_refuses_more_and_loads_nothing_for_them() {
     let mut other_service = get(HELLO, "/");
     other_service.service.service = "other".parse().unwrap();
     text(node.call(other_service).await);
-
-    let mut refused = get(HELLO_P3, "/");
-    refused.lease.turn_by = MachineTime(now() + Duration::from_millis(100));
-    let (turn_by, id) = (refused.lease.turn_by, node.run(refused));
-    let finished = node.finished().await;
-    // If the line has stood still for long enough, the call is refused as it joins. Otherwise it has its whole wait.
-    let has_joined = finished.waited > Duration::from_millis(20);
-    assert!(finished.id == id && (!has_joined || now() >= turn_by.0), "{finished:?}");
-    assert!(finished.run.is_zero() && finished.wake.is_none());
-    assert_failed(finished.ending, Code::Overloaded, "CPU");
 }
 
 #[tokio::test]
