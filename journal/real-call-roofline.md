@@ -33,7 +33,7 @@ Two nodes shared one core, and their load tools were stopped in turn, for 0.25 s
 
 The lending was not timed alone. It gives a host at 4 GiB about 45% more room, which in a model cuts the calls that load from 21% to 16%.
 
-**The price of longer slices.** A quick call can wait 2 ms behind an ordinary one, where it waited 0.5. Beside a call that has used 10 ms, slices are short as before.
+**The price of longer slices.** A quick call can wait 2 ms behind an ordinary one, where it waited 0.5. Beside a call that had used 10 ms, slices were short as before.
 In `scenario noisy`, modest tenants kept all their calls beside `spinners`, with a p99 of 22 ms against 26 beside nobody. `all` showed nothing: on five shared cores the sender itself was a second late, for both builds.
 
 The waits add up over tenants whose calls stay under 10 ms, which no noise of that scenario has. With eight tenants that keep one core busy, a quick call had these times in ms, in two alternating runs of 300 calls on a busy machine:
@@ -45,6 +45,22 @@ The waits add up over tenants whose calls stay under 10 ms, which no noise of th
 | 50 ms | 1.9; 2.1 | 3.9; 4.8 | 1.6; 1.3 | 2.9; 2.4 |
 
 `scenario noisy --services 2000 --noises nobody,spinners,hogs,flood` lost no modest call in either build. Beside `spinners`, the p99 of plain calls was 9.4 ms against 0.5.0's 9.1. That of keyed calls was 23 against 9, and the tool marked that row as missed. Each build ran once.
+
+### Short slices from 2 ms on
+
+The row of 9 ms broke the main job's "whatever other tenants do". We infer that the quick caller, which sent without a pause, was near its fair share.
+Such a tenant can wait for one slice of each rival: 8 × 2 ms, against 8 × 0.5. So slices are now short after each turn of a call that has used 2 ms, which the scheduler already calls CPU-bound.
+Ending a slice for each new call would not shorten that round, and a full host always has a new call waiting.
+
+A machine with a load average of 100 gave p99s of 2 to 30 ms for one build. So these are the real scheduler and a model of the ticks, with eight busy tenants and 100 quick calls a second. Each cell is their p50 and p99 in ms, and the ticks in a second.
+
+| Beside calls of | 0.5.0 | Short from 10 ms | Short from 2 ms |
+|---|---|---|---|
+| 1.15 ms on average, as in `hot` | 0.5; 1.0; 2,000 | 0.8; 2.8; 504 | 0.7; 2.8; 774 |
+| 2.2 ms on average, as in `waking` | 0.4; 0.8; 2,000 | 0.8; 2.2; 538 | 0.5; 2.1; 1,349 |
+| 9 ms | 0.4; 0.7; 2,000 | 1.1; 2.2; 500 | 0.5; 1.6; 1,904 |
+
+So it keeps 82% of the saved ticks in the first load and 45% in the second. The model never gave 16 ms: a caller above its share had a p99 of 9 to 10 ms with all three rules.
 
 ## What failed
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use torpor_model::Instant;
 
-pub(crate) const CPU_BOUND_AFTER: Duration = Duration::from_millis(2);
+pub const CPU_BOUND_AFTER: Duration = Duration::from_millis(2);
 
 const CPU_BOUND_CALLS_PER_SERVICE_MAX: u32 = 8;
 /// A service that has no CPU-bound call yet may go up to twice this.

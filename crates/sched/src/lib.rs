@@ -12,6 +12,7 @@ mod memory;
 mod scheduler;
 
 pub use cache::Cache;
+pub use cpu_estimate::CPU_BOUND_AFTER;
 pub use lfu::{LfuBound, LfuCache};
 pub use memory::{Growth, Memory};
 pub use scheduler::{Decision, Scheduler};

@@ -10,19 +10,19 @@ use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::time::Duration;
 
 use libc::{c_int, c_void, siginfo_t};
+use torpor_sched::CPU_BOUND_AFTER;
 use wasmtime::Engine;
 
 use crate::guest::preemption;
 
 /// A tick costs tens of microseconds on a virtual machine, and guests that take turns evict each other from the
-/// CPU's caches. So there are few, unless a call hogs the host.
+/// CPU's caches. So there are few, unless a call is CPU-bound.
 const CALM_TICK_US: libc::suseconds_t = 2000;
 const BRISK_TICK_US: libc::suseconds_t = 500;
 /// By then the host has mostly returned to its guest.
 const RETRY_US: libc::suseconds_t = 100;
-/// Each turn of a call that has used this much makes the next so many ticks brisk. Ordinary apps need less.
-const HOGGING_CPU: Duration = Duration::from_millis(10);
-const BRISK_TICKS: u32 = 8;
+/// After each turn of a CPU-bound call. A tenant that has used its share waits for a slice of every such call.
+const BRISK_TICKS: u32 = 4;
 
 static ENGINES: OnceLock<Vec<Engine>> = OnceLock::new();
 static GUESTS_THREAD: OnceLock<libc::pthread_t> = OnceLock::new();
@@ -65,7 +65,7 @@ pub(super) fn rest() {
 }
 
 pub(super) fn note_unfinished(cpu: Duration) {
-    if cpu >= HOGGING_CPU {
+    if cpu >= CPU_BOUND_AFTER {
         BRISK_TICKS_LEFT.store(BRISK_TICKS, SeqCst);
     }
 }
