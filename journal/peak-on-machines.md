@@ -66,3 +66,13 @@ What it does show:
 **What went wrong in the method.** The first attempt never deployed, as the load tool waited for all 400 nodes to be well at once. Mending that with the machines held took eleven minutes of them.
 So the frozen node and the power cut of a zone were not played. `scripts/fleet` also waits for each node to be well after its start, and one that was not had to be stood in for at the meetings.
 Next time, play the floor first, and give the machines back if it fails.
+
+## 60 machines again
+
+**The questions.** One machine has no tunnels, and its cores are too noisy to time a tail.
+
+1. Do the changes since `34031771` keep its gains, and have [hurried calls](deadline-rule.md#hurried-calls) ended the late answers with the hop? 0.5.0 takes turns with it.
+2. What do a frozen node and a power cut of one zone cost at the peak? Neither has been played with this release.
+3. Is the cluster well in the 20 s after a threefold flood? And with three nodes on each machine, which dial about as much as one of 400, how soon is it well after all links have ended at once?
+
+Sixty is the smallest size that has shown the late answers.

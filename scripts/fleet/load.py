@@ -11,6 +11,7 @@ from typing import Any
 from digest import digest
 from plan import (
     FLOOR_SECONDS,
+    FLOOR_SERVICES,
     LANGUAGES,
     OWN_CODE_EVERY,
     RUNS,
@@ -25,21 +26,27 @@ from xxhash import xxh64_intdigest
 SECOND_US = 1_000_000
 
 
-def make_trace(machine: Machine) -> tuple[list[Any], list[Any], set[str]]:
-    """Gives the services, the calls, and the storm's services: all with code of their own."""
-    seconds = sum(seconds * times for _, seconds, times in STEPS)
+def generate(machine: Machine, letter: str, services: int, seconds: int) -> list[Any]:
+    """This machine's share of the peak, for tenants whose names begin with the letter."""
     options = {
-        "prefix": f"c{machine.index}t",
+        "prefix": f"{letter}{machine.index}t",
         "seed": machine.index,
-        "services": machine.services * machine.nodes // machine.loads,
+        "services": services,
         "rate": machine.rate * machine.nodes // machine.loads,
-        "seconds": int(seconds),
+        "seconds": seconds,
         "keyed": 0.1,
         "changes": 0,
     }
     command = [str(machine.programs / "torpor-bench"), "generate"]
     command += [f"--{name}={value}" for name, value in options.items()]
-    lines = list(map(json.loads, subprocess.check_output(command).splitlines()))
+    return list(map(json.loads, subprocess.check_output(command).splitlines()))
+
+
+def make_trace(machine: Machine) -> tuple[list[Any], list[Any], set[str]]:
+    """Gives the services, the calls, and the storm's services: all with code of their own."""
+    seconds = sum(seconds * times for _, seconds, times in STEPS)
+    share = machine.services * machine.nodes // machine.loads
+    lines = generate(machine, "c", share, int(seconds))
     services = [it for it in lines if it["op"] == "service"]
 
     def has_own_code(it: Any) -> bool:
@@ -88,12 +95,11 @@ class Replay:
         self.trace.write_text("".join(json.dumps(it) + "\n" for it in lines))
 
     def start(self, options: list[str]) -> None:
-        programs = self.machine.programs
-        command: list[str | Path] = [programs / "torpor-bench", "replay", self.trace]
+        bench = self.machine.programs / "torpor-bench"
+        command: list[str | Path] = [bench, "replay", self.trace]
         command += ["--cluster", self.machine.cluster / "cluster.json", *options]
         command += ["--no-restart", "--hold", "--protocol=http2", "--allowance-ms=50"]
         command += [f"--own-code-every={OWN_CODE_EVERY}"]
-        command += [f"--language={programs / it}:{n}" for it, n in LANGUAGES.items()]
         with self.log.open("w") as log:
             self.process = subprocess.Popen(command, stdout=log, stderr=log)
 
@@ -112,6 +118,16 @@ def run(machine: Machine) -> None:
         host_meetings(port, machine.nodes + machine.loads)
     speed, watch = hash_ms(), Watch()
     machine.begin("founding")
+    floor = Replay(
+        machine, "floor", generate(machine, "f", FLOOR_SERVICES, FLOOR_SECONDS)
+    )
+    machine.begin("before the floor")
+    floor.start(["--floor", f"--timeline={floor.timeline}"])
+    floor.wait_for("waiting for SIGUSR1")
+    machine.begin("floor")
+    floor.play()
+    floor.process.wait()
+
     machine.begin("engines")
     services, calls, storm = make_trace(machine)
 
@@ -123,23 +139,22 @@ def run(machine: Machine) -> None:
     *others, last = RUNS
     replays = {name: Replay(machine, name, only_called(calls)) for name in others}
     replays[last] = Replay(machine, last, services + calls)
-    early = [it for it in calls if it["at_us"] < FLOOR_SECONDS * SECOND_US]
-    floor = Replay(machine, "floor", only_called(early))
+    languages = [
+        f"--language={machine.programs / it}:{n}" for it, n in LANGUAGES.items()
+    ]
 
-    machine.begin("import")
-    replays[last].start([*RUNS[last], f"--history={replays[last].history}"])
-    replays[last].wait_for("waiting for SIGUSR1")
-    machine.end("import")
-    machine.begin("adoption")
-    floor.start(["--floor", f"--timeline={floor.timeline}"])
-    for name in others:
-        replays[name].start([*RUNS[name], f"--history={replays[name].history}"])
-    for replay in [floor, *replays.values()]:
+    def set_up(name: str) -> None:
+        replay = replays[name]
+        replay.start([*RUNS[name], *languages, f"--history={replay.history}"])
         replay.wait_for("waiting for SIGUSR1")
 
-    machine.begin("floor")
-    floor.play()
-    floor.process.wait()
+    machine.begin("import")
+    set_up(last)
+    machine.end("import")
+    machine.begin("adoption")
+    for name in others:
+        set_up(name)
+
     for name, replay in replays.items():
         machine.begin(f"kill before {name}")
         machine.begin(f"restart before {name}")

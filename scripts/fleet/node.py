@@ -1,5 +1,7 @@
 """A node's machine: starts the node and the floor, restarts the node cold, and watches."""
 
+import contextlib
+import json
 import os
 import shutil
 import subprocess
@@ -32,11 +34,11 @@ class Node:
             [self.machine.programs / "torpor", *command], stderr=self.log
         )
         while self.process.poll() is None:
-            try:
-                self.get("/readyz")
-                return
-            except OSError:
-                time.sleep(0.05)
+            # Not `/readyz`, which a sick node may fail for minutes.
+            with contextlib.suppress(OSError):
+                if json.loads(self.get("/v1/node"))["ready"]:
+                    return
+            time.sleep(0.05)
         raise SystemExit(f"{self.name} has ended: see {self.log.name}")
 
     def kill(self) -> None:
@@ -77,11 +79,14 @@ def run(machine: Machine) -> None:
             refusals=refusals,
         )
 
-    for phase, work in [("founding", node.start), ("engines", node.compile_engines)]:
+    machine.begin("founding")
+    node.start()
+    machine.end("founding")
+    for phase in ["before the floor", "floor", "engines"]:
         machine.begin(phase)
-        work()
-        machine.end(phase)
-    for phase in ["import", "adoption", "floor"]:
+    node.compile_engines()
+    machine.end("engines")
+    for phase in ["import", "adoption"]:
         machine.begin(phase)
     for name in RUNS:
         machine.begin(f"kill before {name}")

@@ -23,12 +23,15 @@ STEPS = [
     ("2 times", 6, 2.0),
     ("3 times", 6, 3.0),
     ("after the flood", 5, 1.0),
+    ("5 to 20 s after it", 15, 1.0),
 ]
 STARTS = {
     name: sum(seconds for _, seconds, _ in STEPS[:place])
     for place, (name, _, _) in enumerate(STEPS)
 }
 FLOOR_SECONDS = 12
+# For each load machine. Forwarders tell no services apart.
+FLOOR_SERVICES = 2000
 OWN_CODE_EVERY = 40
 # Guests in `--programs`, each for one `echo` service in so many.
 LANGUAGES = {"echo-js.wasm": 110, "echo-py.wasm": 550}
