@@ -8,7 +8,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::secret::SealedSecrets;
+use crate::secret::{SealedSecrets, SecretKey};
 use crate::{Digest, Revision, ServiceId};
 
 /// The line for code that has listed or copied the whole environment.
@@ -32,6 +32,10 @@ pub struct Recipe {
     pub component: Digest,
     pub variables: BTreeMap<String, String>,
     pub secrets: SealedSecrets,
+    /// The time that top-level code sees, and the source of its random numbers. The node that first prepares the
+    /// image chooses both. Until then they are zero.
+    pub unix_ms: u64,
+    pub salt: [u8; 16],
 }
 
 /// What a cell host needs to load a prepared image.
@@ -55,12 +59,19 @@ impl fmt::Debug for ImageKey {
 impl Recipe {
     pub fn of(service: &ServiceId, component: Digest, revision: &Revision) -> Recipe {
         let (variables, secrets) = (revision.variables.clone(), revision.secrets.clone());
-        Recipe { service: service.clone(), component, variables, secrets }
+        let (service, (unix_ms, salt)) = (service.clone(), Default::default());
+        Recipe { service, component, variables, secrets, unix_ms, salt }
     }
 
-    /// That of its image. What is hashed here is no component, so no upload has this name. Nor can a secret be guessed
-    /// from it, as only its sealed form counts.
+    /// That of its image. It covers all that the image depends on, so all records with one name hold the same memory.
+    /// What is hashed here is no component, so no upload has this name.
     pub fn name(&self) -> Digest {
+        Digest::of_parts(&[&self.revision_digest().0, &self.unix_ms.to_be_bytes(), &self.salt])
+    }
+
+    /// The same for all recipes of one component with the same settings. No secret can be guessed from it, as only
+    /// the sealed form counts.
+    pub fn revision_digest(&self) -> Digest {
         let (ServiceId { tenant, service }, count) = (&self.service, self.variables.len() as u64);
         let head = ["torpor image", tenant.as_str(), service.as_str()].map(str::as_bytes);
         let count = count.to_be_bytes();
@@ -68,6 +79,11 @@ impl Recipe {
         parts.extend(self.variables.iter().flat_map(|it| [it.0.as_bytes(), it.1.as_bytes()]));
         parts.extend(self.secrets.0.iter().flat_map(|it| [it.0.as_bytes(), it.1.bytes()]));
         Digest::of_parts(&parts)
+    }
+
+    /// Of top-level code's random numbers. With a `key`, the recipe alone does not give them away.
+    pub fn seed(&self, key: Option<&SecretKey>) -> [u8; 32] {
+        key.unwrap_or(&SecretKey::NONE).image_seed(self.name())
     }
 }
 

@@ -105,6 +105,10 @@ impl SecretKey {
         ImageKey(*sealed.first_chunk().expect("it starts with the tag"))
     }
 
+    pub(crate) fn image_seed(&self, image: Digest) -> [u8; 32] {
+        Digest::of_parts(&[b"torpor seed", &self.image_key(image).0]).0
+    }
+
     fn cipher(&self) -> Aes128Siv {
         Aes128Siv::new(&self.0.into())
     }

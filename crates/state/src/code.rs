@@ -18,7 +18,7 @@ use super::expiry::{GroupClock, GroupTime};
 use super::files::{self, Ties};
 use super::legacy::Rules;
 use super::rows::{self, DiskError, Key, Row, Rows, RowsMut, Space, Stop};
-use super::{ShardResponse, Standing, key_value};
+use super::{ShardResponse, Standing, images, key_value};
 use crate::map::Hash;
 use crate::planted::{Bug, Planted};
 
@@ -175,6 +175,9 @@ pub(super) fn record(
         Err(problem) => Ok(ShardResponse::Rejected(problem)),
         Ok(None) => super::put_new(rows, key, &facts),
         Ok(Some(ties)) => {
+            if let Ties::Image(recipe) = &ties {
+                images::recorded(rows, recipe)?;
+            }
             let created = rows.get(&key.0)?.is_none();
             key.put(rows, &(facts, ties)).map(|()| ShardResponse::Stored { created })
         }
@@ -194,6 +197,7 @@ pub(super) fn forget(
     let parts = match Ties::of(rows, &key)? {
         Some(Ties::Part { listings: 1.., .. }) => return Ok(Vec::new()),
         Some(Ties::Listing { parts, .. }) => parts,
+        Some(Ties::Image(recipe)) => images::forgotten(rows, &recipe).map(|()| Vec::new())?,
         _ => Vec::new(),
     };
     for &part in &parts {

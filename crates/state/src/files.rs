@@ -155,7 +155,7 @@ pub(super) fn forget_lost(
 ) -> Result<(), DiskError> {
     let Some((service, (_, name))) = row.service_of_code().zip(row.code()) else { return Ok(()) };
     match rows::decode_extended::<ComponentFacts, _>(&row.value)? {
-        (_, Some(Ties::Listing { .. })) if is_lost(&name) => {
+        (_, Some(Ties::Listing { .. } | Ties::Image(_))) if is_lost(&name) => {
             let now = GroupClock::load(rows)?.now;
             forget(rows, &service, name, now).map(drop)
         }

@@ -6,14 +6,17 @@
 //!
 //! Invariant: no generation runs a snapshot that has missed one of its settings, and none is made before its images are
 //! as durable as uploads are. An image's row keeps its recipe, so that a lost one can be made again.
+//!
+//! Several nodes may prepare one revision, each with its own time and random numbers. Generations name only the image
+//! that was recorded first, for as long as that has its row.
 
 use torpor_model::activation::ComponentFacts;
 use torpor_model::preparation::Recipe;
-use torpor_model::{Code, GenerationRecord, Problem, Release, ServiceId, Size};
+use torpor_model::{Code, Digest, GenerationRecord, Problem, Release, ServiceId, Size};
 
 use super::catalog::code_key;
 use super::files::Ties;
-use super::rows::{self, DiskError, Rows, Stop};
+use super::rows::{self, DiskError, Key, Rows, RowsMut, Space, Stop};
 use crate::planted::{Bug, Planted};
 
 /// The rejection of a change that needs an image. No client sees it.
@@ -29,7 +32,24 @@ pub fn recipe_in(value: &[u8]) -> Result<Option<Recipe>, DiskError> {
     })
 }
 
-/// Gives each revision the names of the images for its present settings.
+fn name_key(recipe: &Recipe) -> Key {
+    Key::of_service(Space::ImageName, &recipe.service).bytes(&recipe.revision_digest().0)
+}
+
+/// Follows the making of an image's code row.
+pub(super) fn recorded(rows: &mut impl RowsMut, recipe: &Recipe) -> Result<(), DiskError> {
+    let key = name_key(recipe);
+    if rows.get(&key.0)?.is_none() { key.put(rows, &recipe.name()) } else { Ok(()) }
+}
+
+/// Follows its deletion.
+pub(super) fn forgotten(rows: &mut impl RowsMut, recipe: &Recipe) -> Result<(), DiskError> {
+    let key = name_key(recipe);
+    if key.get::<Digest>(rows)? == Some(recipe.name()) { rows.delete(&key.0) } else { Ok(()) }
+}
+
+/// Gives each revision the names of the images for its present settings. One that is yet to be made gets a name
+/// that has no row.
 pub(super) fn name_all(
     rows: &impl Rows,
     service: &ServiceId,
@@ -51,7 +71,9 @@ pub(super) fn name_all(
                 None => earlier.contains_key(&component),
             };
             if is_needed {
-                revision.images.insert(component, Recipe::of(service, component, revision).name());
+                let recipe = Recipe::of(service, component, revision);
+                let name = name_key(&recipe).get(rows)?.unwrap_or_else(|| recipe.name());
+                revision.images.insert(component, name);
             }
         }
     }

@@ -138,6 +138,8 @@ spaces! {
     FormerSecrets = 69,
     JobHead = 70,
     JobIndex = 71,
+    /// The name of the image that serves one component with one set of settings.
+    ImageName = 72,
     ChannelEpoch = 85,
 }
 

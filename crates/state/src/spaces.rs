@@ -128,6 +128,7 @@ impl Space {
             Space::Listing         => (Name,    NamedService, Nobody,                      Search,           Same),
             Space::Code            => (Service, FirstHash,    TenantByValue(code_bytes),   Search,           Same),
             Space::Unused          => (Service, FirstHash,    Nobody,                      Search,           Same),
+            Space::ImageName       => (Service, FirstHash,    Nobody,                      Search,           Same),
             Space::Receipt         => (Service, FirstHash,    TenantBySize,                ByExpiryOrSearch, Same),
             Space::Audit           => (Name,    LastHash,     IncludedIn(Space::Usage),    ByExpiryOrSearch, Same),
 

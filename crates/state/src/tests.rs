@@ -3,6 +3,7 @@ mod domains;
 mod expiring_keys;
 mod files;
 mod format_5;
+mod images;
 mod lifecycle;
 mod migration;
 mod quotas;

@@ -4,7 +4,7 @@
 //! another tenant's secrets will meet.
 
 use std::collections::BTreeMap;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, UNIX_EPOCH};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -28,6 +28,8 @@ pub struct Preparation {
     pub preparer: Bytes,
     pub variables: BTreeMap<String, String>,
     pub secrets: Secrets,
+    pub unix_ms: u64,
+    pub seed: [u8; 32],
 }
 
 pub(super) fn compile_preparer(module: &[u8]) -> Verdict {
@@ -43,9 +45,10 @@ impl Preparation {
         settings.extend(self.secrets.0.clone());
         // SAFETY: the node has it from a compiler, or from a record whose checksum it has checked.
         let preparer = unsafe { Preparer::load(&self.preparer) };
-        let (settings, now) = (Vec::from_iter(settings), SystemTime::now());
+        let (settings, now) =
+            (Vec::from_iter(settings), UNIX_EPOCH + Duration::from_millis(self.unix_ms));
         let prepared =
-            preparer.and_then(|it| it.prepare(&self.component, settings, now, rand::random()));
+            preparer.and_then(|it| it.prepare(&self.component, settings, now, self.seed));
         let mut memory = prepared.map_err(|error| self.refusal(&format!("{error:#}")))?.memory;
         let memory_bytes_min = memory.len() as u64;
         memory.truncate(memory.iter().rposition(|byte| *byte != 0).map_or(0, |last| last + 1));

@@ -26,29 +26,32 @@ use torpor_store::Store;
 use super::fetch::FETCH_TIMEOUT;
 use super::sharing::{ASKING_TIMEOUT, no_room};
 use super::{Bundle, CodeService, attempt, lock};
+use crate::certificates::unix_ms;
 use crate::driver::disk::or_exit;
+use crate::setup::token::random;
 
 /// Work, or its result, for which no request has waited for this many seconds is dropped.
 const UNWANTED_SECONDS_MAX: u32 = 60;
 
-type Made = Result<(Record, ComponentFacts), Problem>;
+type Made = Result<(Recipe, Record, ComponentFacts), Problem>;
 
 #[derive(Default)]
 pub(super) struct Images {
     pub secret_key: Option<SecretKey>,
-    /// Each holds memory of the control listener's, which so bounds their number.
+    /// By their revisions' digests. Each holds memory of the control listener's, which so bounds their number.
     making: Mutex<HashMap<Digest, watch::Sender<Option<Made>>>>,
 }
 
 impl CodeService {
-    /// The image, ready for its upload. `room` is for a copy of the component. It goes on for a while if this is dropped.
+    /// The image, ready for its upload, and its recipe with the time and the salt that it has got. `room` is for a copy
+    /// of the component. It goes on for a while if this is dropped.
     pub async fn image(
         self: &Arc<Self>,
         recipe: &Recipe,
         replicas: Vec<NodeId>,
         room: impl Future<Output = Permit>,
-    ) -> Result<(Bundle, ComponentFacts), Problem> {
-        let name = recipe.name();
+    ) -> Result<(Recipe, Bundle, ComponentFacts), Problem> {
+        let name = recipe.revision_digest();
         let joined = lock(&self.images.making).get(&name).map(watch::Sender::subscribe);
         let mut result = match joined {
             Some(result) => result,
@@ -56,7 +59,8 @@ impl CodeService {
                 let room = room.await;
                 let begin = || {
                     let result = watch::Sender::new(None);
-                    let work = self.clone().make_for(result.clone(), recipe.clone(), replicas);
+                    let recipe = Recipe { unix_ms: unix_ms(), salt: random(), ..recipe.clone() };
+                    let work = self.clone().make_for(result.clone(), recipe, replicas);
                     self.runtime.spawn(async { (work.await, room) });
                     result
                 };
@@ -66,7 +70,8 @@ impl CodeService {
         let dropped = |_| Code::Overloaded.because("this node has given up preparing the revision");
         let made = result.wait_for(Option::is_some).await.map_err(dropped)?.clone();
         lock(&self.images.making).remove(&name);
-        made.expect("it was waited for").map(|(record, facts)| (Bundle::new(record), facts))
+        let (recipe, record, facts) = made.expect("it was waited for")?;
+        Ok((recipe, Bundle::new(record), facts))
     }
 
     async fn make_for(
@@ -75,7 +80,7 @@ impl CodeService {
         recipe: Recipe,
         replicas: Vec<NodeId>,
     ) {
-        let name = recipe.name();
+        let name = recipe.revision_digest();
         let is_listed =
             || lock(&self.images.making).get(&name).is_some_and(|it| it.same_channel(&result));
         let work = async {
@@ -112,7 +117,7 @@ impl CodeService {
                 let is_passing = |it: &Problem| it.code == Code::Overloaded;
                 let made = self.make(&recipe, &[]).await;
                 // The app's own words are not for the node's log.
-                let (record, _) = made
+                let (_, record, _) = made
                     .inspect_err(|it| may_pass = is_passing(it))
                     .map_err(|it| anyhow!("{}: {}", recipe.service, it.code))?;
                 self.store(vec![record]).await?;
@@ -133,9 +138,16 @@ impl CodeService {
         let absent = || Code::ShardUnavailable.because("no replica that answers has the component");
         let component = self.original(recipe.component, replicas).await.ok_or_else(absent)?;
         let preparer = self.preparer(tenant, component.clone()).await?;
-        let variables = recipe.variables.clone();
-        let preparation =
-            Preparation { component: component.clone(), preparer, variables, secrets };
+        let (variables, unix_ms, seed) =
+            (recipe.variables.clone(), recipe.unix_ms, recipe.seed(key));
+        let preparation = Preparation {
+            component: component.clone(),
+            preparer,
+            variables,
+            secrets,
+            unix_ms,
+            seed,
+        };
         let source = Source::Preparation(preparation.into());
         let prepared = self.compiles.compile(Some(tenant.clone()), source).await?;
         // It must hold no memory of the compiles' while it waits for more.
@@ -155,7 +167,7 @@ impl CodeService {
         };
         let Packed { record, facts } = packed.await?.ok_or_else(unshared)?;
         let size_bytes = facts.size_bytes + torpor_state::size_of(recipe) as u64;
-        Ok((record, ComponentFacts { size_bytes, ..facts }))
+        Ok((recipe.clone(), record, ComponentFacts { size_bytes, ..facts }))
     }
 
     /// The native code that prepares the component: this node's, a peer's, or a compiler's.

@@ -65,7 +65,8 @@ impl World {
         });
     }
 
-    fn upload_image(&mut self, entry: NodeId, id: RequestId, recipe: Box<Recipe>) {
+    fn upload_image(&mut self, entry: NodeId, id: RequestId, mut recipe: Box<Recipe>) {
+        recipe.unix_ms = self.machines[entry].clock.unix_ms(self.now);
         let (service, component) = (recipe.service.clone(), recipe.name());
         self.clients.images.recipes.insert(component, (*recipe).clone());
         self.clients.images.made += 1;

@@ -15,6 +15,9 @@ use crate::harness::{Cluster, expect_refusals, files_under, run, wait_until};
 /// What it keeps is in no request, and in no row.
 const SHOUTS: &str = "const key = (globalThis.process?.env?.KEY ?? 'public default').toUpperCase()";
 
+/// No two runs of it leave the same.
+const DRAWS: &str = "const drawn = [process.env.KEY, Date.now(), Math.random()]";
+
 fn answer(cluster: &Cluster, node: usize) -> String {
     cluster.call(node, "js", "/").send().text().to_owned()
 }
@@ -206,10 +209,31 @@ fn no_object_of_a_bucket_holds_a_secret_or_what_was_made_of_it() {
 }
 
 #[test]
+fn an_image_that_some_nodes_have_left_over_never_stands_in_for_a_later_one() {
+    let mut cluster = Cluster::start(3);
+    deploy_script(&cluster, DRAWS, "drawn", "").ok();
+    let set = |cluster: &Cluster, node, value: &'static str| {
+        cluster.control(node, "S/js/secrets/KEY").post(value).method("PUT").send().json(200)
+    };
+    cluster.kill(2);
+    set(&cluster, 0, "again");
+    set(&cluster, 0, "between");
+    cluster.cli(&["prune", "js", "--keep", "1"]).ok();
+    cluster.restart(2);
+    cluster.wait_ready(2);
+    set(&cluster, 2, "again");
+    let last = answer(&cluster, 2);
+    assert!(last.starts_with("again,"), "{last}");
+    assert_all_answer(&cluster, &last);
+}
+
+#[test]
 fn an_image_that_every_replica_has_lost_is_made_again() {
     let mut cluster = Cluster::start(3);
-    deploy_script(&cluster, SHOUTS, "key", "").ok();
+    deploy_script(&cluster, DRAWS, "drawn", "").ok();
     set_secret(&cluster, &["KEY"], "kept").ok();
+    let before = answer(&cluster, 0);
+    assert!(before.starts_with("kept,"), "{before}");
     wait_until("all to have it", || cluster.nodes().all(|node| images(&cluster, node) == 1));
     cluster.down();
     for path in cluster.nodes().flat_map(|node| files_under(&cluster.data(node).join("code"))) {
@@ -226,7 +250,7 @@ fn an_image_that_every_replica_has_lost_is_made_again() {
     for node in cluster.nodes() {
         wait_until("the image to be made again", || {
             let answer = cluster.call(node, "js", "/").once().unwrap();
-            assert!(answer.status == 503 || answer.text() == "KEPT");
+            assert!(answer.status == 503 || answer.text() == before, "{answer:?} after {before}");
             answer.status == 200
         });
     }

@@ -62,7 +62,7 @@ impl ControlEdge {
         let room = self.room_for_download(Some(service.tenant.clone()), size_bytes as usize);
         let making =
             tokio::time::timeout(ready_by - now(), self.code.image(&recipe, replicas, room));
-        let (bundle, facts) = making.await.map_err(|_| {
+        let (recipe, bundle, facts) = making.await.map_err(|_| {
             Code::Preparing.because(
                 "this node is running the service's top-level code, and has not made the change: \
                  send it to this node again",
@@ -71,7 +71,7 @@ impl ControlEdge {
         // As any upload, it stores the same however late it is.
         let mut seat = steps.seat()?;
         seat.expires = Instant::NEVER;
-        let (component, role) = (recipe.name(), Role::Image(recipe));
+        let (component, role) = (recipe.name(), Role::Image(recipe.into()));
         let stored =
             seat.ask(ControlRequest::Upload { service, component, facts, role }, Some(bundle));
         // Whatever became of the image, the change has not been made.
