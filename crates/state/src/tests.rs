@@ -4,6 +4,7 @@ mod expiring_keys;
 mod files;
 mod format_5;
 mod images;
+mod jobs;
 mod lifecycle;
 mod migration;
 mod quotas;

@@ -19,7 +19,7 @@ pub(super) fn verdict(reply: &Reply, may_still_act: bool) -> Verdict {
                 _ if is_worth_retrying(*status) => {
                     Verdict::Failed { result, after: retry_after(response), may_still_act }
                 }
-                _ => Verdict::Rejected(result),
+                _ => Verdict::Rejected { result, may_still_act },
             }
         }
         Outcome::Problem(problem) => {

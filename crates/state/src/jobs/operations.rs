@@ -4,6 +4,7 @@ use torpor_model::call::job::{Cursor, JobCall, JobId, JobOp, JobPage, JobReply, 
 use torpor_model::{Code, Problem, ServiceId};
 
 use super::queue::{Job, Lane, OPEN_BYTES, Place, Queue, RECORD_BYTES, Time};
+use super::visit::still_acts_ms;
 use crate::GroupTime;
 use crate::data_account::Account;
 use crate::planted::{Bug, Planted};
@@ -50,8 +51,11 @@ pub(crate) fn write(
             let attempts = job.attempts_max - job.attempts_before;
             job.attempts_before = job.attempts;
             job.attempts_max = job.attempts.saturating_add(attempts);
-            (job.due_ms, job.ended_ms) = (time.unix_ms, None);
-            queue.shift(rows, (id, &mut job), Lane::Ready, time.unix_ms)?;
+            // The clocks may have been set back since it died.
+            let due_ms = job.due_ms.clamp(time.unix_ms, time.unix_ms + still_acts_ms());
+            let lane = if due_ms > time.unix_ms { Lane::Delayed } else { Lane::Ready };
+            (job.due_ms, job.ended_ms) = (due_ms, None);
+            queue.shift(rows, (id, &mut job), lane, due_ms)?;
             JobReply::Job(job.status(id), None)
         }
         &JobOp::Cancel(id) => {

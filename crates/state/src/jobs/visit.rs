@@ -71,7 +71,10 @@ pub enum Verdict {
         may_still_act: bool,
     },
     /// The guest says that no further attempt can help.
-    Rejected(AttemptResult),
+    Rejected {
+        result: AttemptResult,
+        may_still_act: bool,
+    },
     /// No guest started, for a cause that any job of the service would meet.
     Refused,
     /// No guest started, for a cause that may be this job's alone. So it makes way for others.
@@ -268,18 +271,27 @@ impl Ended {
             Verdict::Failed { result, after, may_still_act } if job.attempts < job.attempts_max => {
                 let backoff = queue.head.settings.unwrap_or_default().backoff.0;
                 let pause = after.map_or_else(|| pause(id, &job, backoff), |it| it.min(DELAY_MAX));
-                let least = if may_still_act { max_elapsed(LEASE) } else { Duration::ZERO };
-                job.due_ms = now_ms + pause.max(least).as_millis() as u64;
+                let least_ms = if may_still_act { still_acts_ms() } else { 0 };
+                job.due_ms = now_ms + least_ms.max(pause.as_millis() as u64);
                 job.last = Some(result);
                 (Lane::Delayed, job.due_ms)
             }
-            Verdict::Failed { result, .. } | Verdict::Rejected(result) => {
+            Verdict::Failed { result, may_still_act, .. }
+            | Verdict::Rejected { result, may_still_act } => {
+                if may_still_act {
+                    job.due_ms = now_ms + still_acts_ms();
+                }
                 (job.last, job.ended_ms) = (Some(result), Some(now_ms));
                 (Lane::Dead, group.0)
             }
         };
         queue.shift(rows, (id, &mut job), lane, time)
     }
+}
+
+/// How long after its record an attempt may still act. No other starts meanwhile, not even by its owner's retry.
+pub(super) fn still_acts_ms() -> u64 {
+    max_elapsed(LEASE).as_millis() as u64
 }
 
 /// It doubles with each failure, and is up to half as long again, so that jobs which failed together part.
