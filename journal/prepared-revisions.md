@@ -35,7 +35,7 @@ Only `apply` knows what a change results in: a deploy inherits secrets, and a ro
 
 An image's row is a code row. So quorums, repair, moves, splits, backups, erasure and collection needed no new rule. The row holds the recipe, and the last source of a repair, the node itself, prepares it again.
 
-The name is that of the recipe and not of the content, as top-level code may keep the time. So two records can have one name. A host kept a service's size and globals by its name, and would have joined them with the other record's data. It now compares the records' headers.
+The name is that of the recipe and not of the content. At first, two records with one name [could hold different memories](#one-name-had-two-images). A host kept a service's size and globals by its name, and would have joined them with the other record's data. It now compares the records' headers.
 
 ## Ten seconds
 
@@ -103,3 +103,15 @@ while one that was 100 MB over its quota took 63 MB more, in shards where it had
 The job asks for eight times its sources, about 520 MiB, and the reserve has 384 MiB. Its process held 160 MiB once the app ran. It [now starts in the reserve](python-ordinary-apps.md#waiting-behind-endless-code).
 
 **`util.inspect(process.env)` gave `{}`.** Node's code asks for the target of a proxy, and ours is only filled by a read through the proxy. The engine now tells nobody that it is one.
+
+## One name had two images
+
+Naming an image by its component and settings alone was wrong, and a reader for the release's record found that. Each node keeps the first record of a name.
+So nodes ran one generation with different top-level times and random numbers: after two of them had prepared one change, after a prune that one had missed, or after a repair. A Flask app with `secret_key = os.urandom(24)` would have lost its sessions from node to node.
+
+| Option | Verdict |
+|---|---|
+| Derive the seed from the name, and leave the time | It mends only the random numbers, and a name's next owner would get the same ones |
+| Use the time of the build or of the upload | A `secret set` a month later would check a fresh token against an old clock |
+| Put the time into the last bytes of the name, and scan for the rest | Backups and a leader's promises tell records apart by their first eight bytes |
+| The recipe gets a time and a salt, and the name covers both. One more row holds the name that was recorded first for a revision (chosen). | A second image of a revision is never named, and is collected. The seed comes from the name and the cluster's key, so a repair makes the same memory again. |
