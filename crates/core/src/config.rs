@@ -102,6 +102,9 @@ pub struct Bounds {
     pub collection: Collection,
     /// A member that the root has not heard for this long is replaced.
     pub replace_after: Duration,
+    /// For how long a node that is being removed still takes calls once it is not ready. Its driver
+    /// knows how long load balancers and open connections need to leave.
+    pub removal_notice: Duration,
     /// Hot services of other nodes' shards that run here. Beyond it, calls are forwarded as ever.
     pub hot_services: usize,
     /// The calls through this entry in half a second that make such a service hot.
@@ -150,6 +153,7 @@ impl Bounds {
             key_margin: Some(KEY_MARGIN),
             collection: Collection::default(),
             replace_after: Duration::from_secs(300),
+            removal_notice: Duration::ZERO,
             hot_services: 256,
             hot_calls: 16,
         }

@@ -282,6 +282,8 @@ pub enum Effect {
     Announce(SignedNotice),
     /// Gets `Event::OldestBody`.
     FindOldestBody,
+    /// The node is being removed, so its clients' connections should end within `Bounds::removal_notice`.
+    DismissClients,
     Upgrade(UpgradeEffect),
 
     /// A guest's call or a firing has ended. The driver records its own clients' calls.

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use tokio::runtime::{Builder, Runtime};
+use tokio::sync::Notify;
 use torpor_cell::{ChildCommand, Compiler, CompilerConfig, Heap, Hosts, HostsConfig};
 use torpor_core::config::Config;
 use torpor_fair::Budget;
@@ -211,7 +212,9 @@ fn serve(
     let outbound_budgets = outbound.budgets();
     let held_sockets = HeldSockets::start(&workers, inputs.clone(), room.bodies.clone());
     let awaited = Arc::<AwaitedBodies>::default();
+    let removal = Arc::<Notify>::default();
     let outputs = Outputs {
+        removal: removal.clone(),
         awaited: awaited.clone(),
         sockets: held_sockets.clone(),
         recorder: recorder.clone(),
@@ -273,6 +276,11 @@ fn serve(
     let call_listener = listener(call_listener, sizing.call_connections)?;
     let control_listener = listener(control_listener, sizing.control_connections)?;
     control.spawn(holding.drain_with(call_listener.connection_table()));
+    control.spawn(stop::dismiss_clients(
+        removal,
+        stop::notice(&config),
+        call_listener.connection_table(),
+    ));
     let watched = Watched {
         calls: call_listener.connection_table(),
         control: control_listener.connection_table(),
@@ -361,6 +369,7 @@ fn core_config(
 ) -> Config {
     let mut bounds = sizing.bounds();
     bounds.replace_after = config.replace_after.map_or(bounds.replace_after, |span| span.0);
+    bounds.removal_notice = stop::notice(config) + stop::CONNECTIONS_END_WITHIN;
     bounds.stream_time = config.stream_time.map_or(bounds.stream_time, |span| span.0);
     bounds.collection = config.collection.resolve().expect("the file was validated");
     Config {

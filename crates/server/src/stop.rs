@@ -2,6 +2,8 @@
 //!
 //! The core decides when nothing depends on the node any more (`core/node/stop.rs`). The control
 //! listener closes last, so that the node can be watched for as long as it works.
+//!
+//! A node that is being removed gives the same notice, but goes on listening.
 
 use std::io;
 use std::sync::{Arc, mpsc};
@@ -9,6 +11,7 @@ use std::time::Duration;
 
 use tokio::io::AsyncReadExt;
 use tokio::net::unix::pipe::Receiver;
+use tokio::sync::Notify;
 use tokio::task::JoinHandle;
 use torpor_cell::stop_signals;
 use torpor_core::event::{Event, Stop};
@@ -21,6 +24,8 @@ use crate::setup::config::NodeConfig;
 /// Two failed health checks of a load balancer that makes one every two seconds.
 const NOTICE_DEFAULT: Duration = Duration::from_secs(5);
 const TIMEOUT_DEFAULT: Duration = Duration::from_secs(30);
+/// An idle connection is closed after a second, and a request may be on its way then.
+pub(crate) const CONNECTIONS_END_WITHIN: Duration = Duration::from_secs(2);
 const LOOK_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Every thread of a node [holds the signals back](stop_signals), so none is lost between two programs.
@@ -67,6 +72,21 @@ impl Serving {
     }
 }
 
+pub(crate) fn notice(config: &NodeConfig) -> Duration {
+    config.stop_notice.map_or(NOTICE_DEFAULT, |it| it.0)
+}
+
+/// A connection that outlasted the removal would get only refusals.
+pub(crate) async fn dismiss_clients(
+    removal: Arc<Notify>,
+    notice: Duration,
+    calls: Arc<ConnectionTable>,
+) {
+    removal.notified().await;
+    tokio::time::sleep(notice).await;
+    calls.dismiss();
+}
+
 /// After the first signal.
 pub(crate) async fn gently(
     mut signals: Signals,
@@ -74,7 +94,7 @@ pub(crate) async fn gently(
     inputs: &Inputs,
     [calls, control]: [Serving; 2],
 ) {
-    let notice = config.stop_notice.unwrap_or(Span(NOTICE_DEFAULT));
+    let notice = Span(notice(config));
     let timeout = config.stop_timeout.unwrap_or(Span(TIMEOUT_DEFAULT));
     tracing::info!(event = "Stopping", %notice, %timeout, "stopping; a second signal stops it at once");
     let leave = async {

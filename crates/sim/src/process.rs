@@ -311,6 +311,8 @@ impl World {
                 let event = Event::OldestBody(self.clients.edge.oldest_body(node));
                 self.tell_after(node, Duration::ZERO, event);
             }
+            // Each simulated call has a connection of its own.
+            Effect::DismissClients => {}
             Effect::Announce(notice) => self.announce(node, &notice),
             Effect::Note { note, .. } => self.count(State::Note(note)),
         }

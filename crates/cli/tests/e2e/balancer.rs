@@ -211,6 +211,39 @@ fn an_old_configuration_still_serves_and_a_new_one_follows_splits_and_moves() {
 }
 
 #[test]
+fn a_removal_costs_no_call_and_leaves_no_connection_at_the_node() {
+    let cluster = Cluster::start(3);
+    cluster.deploy_hello("kept");
+    // So that a busy machine has no node taken for dead.
+    let patient = |line: &str| line.replace("no log", "no log\ntimeout check 30s");
+    let haproxy = Haproxy::start(&cluster, patient);
+    // As a client's TLS connection is to the node, which no balancer can move.
+    let mut idle = raw::connect(&cluster.file.nodes[2].calls);
+    head(&mut idle, "a");
+    let before = counted(&cluster, &[2], "calls");
+    // HTTP/2 goes to each node in turn.
+    let call = |version| {
+        let ask = Ask::new(&haproxy.plain, "hello.default.localhost", "/").version(version);
+        let answer = ask.once().unwrap();
+        assert!(answer.status == 200 || answer.json(503)["code"] == "overloaded", "{answer:?}");
+    };
+    let call_both = || [http::Version::HTTP_11, http::Version::HTTP_2].map(call);
+    wait_until("a call to enter at n3", || {
+        call_both();
+        counted(&cluster, &[2], "calls") > before
+    });
+    std::thread::scope(|scope| {
+        let removal = scope.spawn(|| cluster.cli(&["node", "remove", "n3"]).ok());
+        while !removal.is_finished() {
+            call_both();
+            std::thread::sleep(std::time::Duration::from_millis(10));
+        }
+    });
+    (0..10).for_each(|_| _ = call_both());
+    assert_eq!(idle.read(&mut [0]).unwrap(), 0);
+}
+
+#[test]
 fn haproxy_passes_what_a_node_takes_and_a_hang_up() {
     let cluster = Cluster::start(1);
     cluster.deploy("probe", PROBE, "");

@@ -4,7 +4,8 @@
 //! sublease, before or after their response, and the firings and jobs that it has claimed.
 //!
 //! A drained node goes on as an entry, so its drain waits only for the calls that came before it gave up
-//! its last shard. A node that is being removed waits for those too, and for the bodies that its driver was
+//! its last shard. A node that is being removed is not ready from then on, and first gives load balancers
+//! and clients notice. It waits for the calls from before the notice's end, and for the bodies that its driver was
 //! reading. Then it refuses its clients' new calls, and waits for the rest, and for its reports of usage. Only
 //! its peers know of calls whose bodies are on their way to or from it, so both wait for their farewells, as in a stop.
 
@@ -25,6 +26,7 @@ const BODIES_WAIT: Duration = Duration::from_secs(30);
 #[derive(Clone, Copy)]
 pub(crate) struct Leaving {
     order: Membership,
+    /// In a removal, when its notice ends.
     since: Instant,
     /// It has no call from before that time. Its driver may still be reading bodies.
     cleared_at: Option<Instant>,
@@ -61,6 +63,16 @@ impl Node {
         }
     }
 
+    /// Returns when the notice ends.
+    fn give_notice(&mut self, order: Membership) -> Instant {
+        let notice = self.io.config.bounds.removal_notice;
+        if order != Membership::Leaving || notice.is_zero() {
+            return self.io.now;
+        }
+        self.io.effects.push(Effect::DismissClients);
+        self.io.now + notice
+    }
+
     /// It goes by the newest map that it knows of, which a hung disk may keep from coming into force.
     pub(super) fn tick_leaving(&mut self) {
         let (map, node, now) = (self.io.gossip.known(), self.io.config.node, self.io.now);
@@ -75,8 +87,9 @@ impl Node {
             self.io.stopping.farewells.clear();
         }
         self.io.stopping.leaving = order.map(|order| {
-            let (since, was_closed) = earlier.map_or((now, false), |it| (it.since, it.is_closed));
-            let is_clear = !self.has_calls_from_before(since);
+            let since = earlier.map_or_else(|| self.give_notice(order), |it| it.since);
+            let was_closed = earlier.is_some_and(|it| it.is_closed);
+            let is_clear = now >= since && !self.has_calls_from_before(since);
             // A call that the core has sent back for its whole body is the driver's by then.
             let cleared_at = earlier.and_then(|it| it.cleared_at).or(is_clear.then_some(now));
             let has_bodies = order == Membership::Leaving

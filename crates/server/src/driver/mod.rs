@@ -22,7 +22,7 @@ use std::thread::JoinHandle;
 use std::time::SystemTime;
 
 use rustix::process::{Pid, getpriority_process, setpriority_process};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{Notify, mpsc, oneshot};
 use torpor_cell::{Heap, HostEvent, Hosts, now};
 use torpor_core::Node;
 use torpor_core::config::{Bounds, Config, TICK};
@@ -63,6 +63,7 @@ pub(crate) struct Outputs {
     pub outbound: Outbound,
     pub room: Room,
     pub awaited: Arc<AwaitedBodies>,
+    pub removal: Arc<Notify>,
     pub sockets: HeldSockets,
     pub code: Arc<CodeService>,
     pub read_ahead: ReadAhead,
@@ -322,6 +323,7 @@ impl Driver {
                 let event = Event::OldestBody(self.outputs.awaited.oldest()).into();
                 self.inputs.executor.post([Input::Event { event, _claim: None }].into_iter());
             }
+            Effect::DismissClients => self.outputs.removal.notify_one(),
             Effect::Called(service, record) => self.outputs.recorder.add(Some(service), *record),
             Effect::Printed(output) => self.outputs.recorder.add_output(*output),
             Effect::ReadLines(read) => {

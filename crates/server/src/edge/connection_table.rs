@@ -83,7 +83,9 @@ pub(crate) struct ConnectionTable {
     tenants: Budget,
     /// The part of those places that WebSockets and held streams may take, which no eviction frees.
     held: Budget,
+    /// Of the connections.
     pub(super) closing: Closing,
+    pub(super) listener_closing: Closing,
     pub avoidance: super::avoidance::Avoidance,
     pub catching_up: super::catching_up::CatchingUp,
     pub(super) passing: super::passing::Passing,
@@ -132,14 +134,21 @@ impl ConnectionTable {
             tenants: Budget::new(crowded.connections * UNITS_PER_PLACE),
             held: Budget::new(crowded.connections * 7 / 8 * UNITS_PER_PLACE),
             closing: Closing::default(),
+            listener_closing: Closing::default(),
             avoidance: Default::default(),
             catching_up: Default::default(),
             passing: Default::default(),
         }
     }
 
-    pub fn close(&self) {
+    /// Ends each connection gently, also any that is yet to be accepted.
+    pub fn dismiss(&self) {
         self.closing.begin();
+    }
+
+    pub fn close(&self) {
+        self.dismiss();
+        self.listener_closing.begin();
     }
 
     pub(super) fn all(&self, test: impl Fn(&mut Activity) -> bool) -> bool {

@@ -72,7 +72,7 @@ impl Listener {
             self.table.catching_up.begin(workers.main_threads());
         }
         let closed = async {
-            self.table.closing.begun().await;
+            self.table.listener_closing.begun().await;
             if passing.has_begun() {
                 return;
             }

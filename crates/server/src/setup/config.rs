@@ -67,7 +67,7 @@ pub struct NodeConfig {
     pub cells: Option<u32>,
     /// How long a member may be silent before it is replaced. That of the root's leader counts.
     pub replace_after: Option<Span>,
-    /// How long a stopping node still takes connections, so that load balancers can notice.
+    /// How long a node that stops or is removed still takes calls, so that load balancers can notice.
     pub stop_notice: Option<Span>,
     /// How long it then waits for work in flight.
     pub stop_timeout: Option<Span>,

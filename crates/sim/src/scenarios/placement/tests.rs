@@ -184,6 +184,29 @@ fn a_removal_waits_for_a_call_whose_body_is_still_coming() {
     assert_eq!(Vec::from_iter(codes), []);
 }
 
+#[test]
+fn a_node_that_is_being_removed_is_not_ready_and_takes_calls_until_its_notice_ends() {
+    let mut setup = Setup::calm(5);
+    setup.bounds.iter_mut().for_each(|it| it.removal_notice = secs(7));
+    let mut world = World::new(Plan::default(), setup, Dice::new(0), None);
+    world.nodes().for_each(|node| world.start(node));
+    let (service, leaving) = (prepare(&mut world).unwrap().remove(0), NodeId(5));
+    change_members(&mut world, churn::remove(leaving)).unwrap();
+    let holds_none = |it: &mut World| (!it.map.nodes_in_use().contains(&leaving)).then_some(());
+    world.wait_for("the moves", secs(60), holds_none).unwrap();
+    let since = world.now;
+    for _ in 0..6 {
+        world.run_for(secs(1));
+        let now = world.clock(leaving);
+        assert!(!world.process(leaving).node.status(now).ready);
+        world.call(leaving, CallDraft::plain(&service), Box::new(|_, _| {}));
+    }
+    world.wait_for_answers().unwrap();
+    let codes = calls(&world).filter(|it| it.start >= since).map(|it| it.answer().unwrap().code);
+    assert_eq!(Vec::from_iter(codes), [None; 6]);
+    world.wait_for("the removal", secs(30), |it| it.map.is_removed(leaving).then_some(())).unwrap();
+}
+
 fn cut(world: &mut World, one: NodeId, other: NodeId) {
     let (from, to) = ([one].into(), [other].into());
     world.raise(Barrier { from, to, both_ways: true, lane: None, holds: false }, secs(3600));
