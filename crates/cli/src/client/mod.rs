@@ -56,6 +56,8 @@ pub struct Client {
     authorization: Option<HeaderValue>,
     /// Whether any server has shown that it runs. From then on, one that cannot be reached is tried again.
     reached: AtomicBool,
+    /// It asks one member, whose absence does not show that the cluster is down.
+    is_for_member: bool,
     /// The most that a node's clock was ahead of this machine's. Changes are dated by that one.
     seconds_behind: AtomicU64,
 }
@@ -120,7 +122,18 @@ impl Client {
         let authorization = authorization.context("the token holds control characters")?;
         let failures = servers.iter().map(|_| 0.into()).collect();
         let (reached, seconds_behind) = Default::default();
-        Ok(Client { servers, failures, authorization, reached, seconds_behind })
+        Ok(Client {
+            servers,
+            failures,
+            authorization,
+            reached,
+            is_for_member: false,
+            seconds_behind,
+        })
+    }
+
+    pub fn for_member(self) -> Client {
+        Client { is_for_member: true, ..self }
     }
 
     pub async fn get<T: DeserializeOwned>(&self, path: String) -> anyhow::Result<T> {
@@ -313,6 +326,9 @@ impl Client {
             self.reached.fetch_or(stop.exit == Exit::Unknown, Relaxed);
             // A cluster that is simply not running deserves its error at once.
             if !self.reached.load(Relaxed) && stop.exit == Exit::Refused {
+                if self.is_for_member {
+                    return Err(Exit::Refused.because(stop));
+                }
                 return Err(Exit::Refused.because(format_args!(
                     "{stop}\nStart the cluster with `torpor up` or `torpor dev`, \
                      or name another with --context, --cluster or --server."

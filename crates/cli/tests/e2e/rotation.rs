@@ -70,7 +70,9 @@ fn new_certificates_cost_no_call_and_void_the_old_ones() {
 
     // The others must take its new certificate with no restart of their own.
     cluster.kill(1);
-    cluster.cli(&["cluster", "rotate", "certificates"]).fails(3, "start n2 or remove it");
+    let refused = cluster.cli(&["cluster", "rotate", "certificates"]);
+    assert!(!refused.stderr.contains("torpor up"), "{refused:?}");
+    refused.fails(3, "start n2 or remove it");
     cluster.restart(1);
     cluster.wait_ready(1);
     cluster.assert_hello(0..3, cluster.deploy_hello("again"), "again");

@@ -172,7 +172,8 @@ impl Nodes<'_> {
         let trusting = |it: Address| it.trusting(&Authority::of_members(self.path, &self.file));
         let servers = servers.map(|it| it.map(trusting)).collect::<Result<Vec<_>, _>>()?;
         ensure!(!servers.is_empty(), "{} does not list it", self.path.display());
-        let client = |token: &str| Client::new(servers.clone(), Some(token.into()));
+        let client =
+            |token: &str| Client::new(servers.clone(), Some(token.into())).map(Client::for_member);
         let mut result = request(client(&self.file.token)?).await;
         // A peer may pass the next token on during any of these, so that one is also tried last.
         for token in
