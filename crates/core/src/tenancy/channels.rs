@@ -14,6 +14,7 @@ use torpor_model::tenant::Ownership;
 use torpor_model::{Code, Instant, Name, Problem};
 
 use super::quota_grant::{self, QUOTA_REFRESH, SHARE_REFRESH};
+use crate::config::TICK;
 use crate::io::Io;
 use crate::timed::Table;
 
@@ -33,6 +34,8 @@ struct Account {
     /// In this second, a socket has come or gone, or a handshake was refused.
     has_changed: bool,
     renewed_at: Instant,
+    /// In this second, a question about the tenant's quotas has brought no fresh grant.
+    was_unanswered: bool,
     this_second: u64,
     last_second: u64,
     debt: u64,
@@ -87,8 +90,12 @@ pub(crate) fn count_sockets(tenant: &Name, sockets: u64, io: &mut Io) -> bool {
     most.is_none_or(|most| sockets <= most)
 }
 
-/// A quota grant has come.
+/// A question about the tenant's quotas has ended.
 pub(super) fn learn(tenant: &Name, io: &mut Io) {
+    if let Some(account) = io.accounts.channels.tenants.get_mut(tenant) {
+        account.was_unanswered =
+            !io.accounts.quota_grants.get(tenant, io.now).is_some_and(|it| it.1);
+    }
     let (sockets, _) = io.accounts.channels.demand(tenant);
     let most = sockets_max(tenant, io).filter(|most| sockets > *most);
     io.accounts.channels.excess.extend(most.map(|most| (tenant.clone(), most)));
@@ -142,6 +149,8 @@ pub(super) fn tick(io: &mut Io) {
         let is_active =
             std::mem::take(&mut account.has_changed) || account.last_second + account.debt > 0;
         let (sockets, is_due) = (account.sockets, now - account.renewed_at >= QUOTA_REFRESH);
+        // At a full leader, the next question must not meet the same work of each second again.
+        let shift = TICK * u32::from(std::mem::take(&mut account.was_unanswered));
         if !is_active && sockets == 0 {
             io.accounts.channels.tenants.swap_remove(&tenant);
             continue;
@@ -153,7 +162,7 @@ pub(super) fn tick(io: &mut Io) {
         {
             renew(&tenant, io);
         }
-        let next = (end + SHARE_REFRESH).max(now + SHARE_REFRESH / 2);
+        let next = (end + SHARE_REFRESH + shift).max(now + SHARE_REFRESH / 2);
         io.accounts.channels.seconds.push_back((next, tenant));
     }
 }

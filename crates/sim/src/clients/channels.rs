@@ -401,6 +401,24 @@ mod tests {
     }
 
     #[test]
+    fn nodes_that_ask_a_full_leader_in_step_all_learn_of_a_lowered_quota() {
+        for seed in 0..8 {
+            let mut setup = Setup { drifts: false, ..Setup::calm(3) };
+            setup.bounds.iter_mut().for_each(|it| it.leader_requests = 1);
+            let mut world = World::new(Default::default(), setup, Dice::new(seed), None);
+            world.nodes().for_each(|node| world.start(node));
+            world.wait_until_ready().unwrap();
+            let (service, channel) = (world.name_services(1).remove(0), world.any_channel());
+            world.deploy(&service, None).unwrap();
+            (0..4).for_each(|_| open_at_each_node(&mut world, &service, &channel));
+            world.run_for(secs(10));
+            assert_eq!(world.sockets_of(&service.tenant), 12);
+            world.clients.channels.services = vec![service];
+            world.audit_quota_on_sockets(secs(40)).unwrap();
+        }
+    }
+
+    #[test]
     fn a_tenant_gets_its_deliveries_and_no_more_and_is_billed_for_them() {
         const QUOTA: usize = 140;
         let (mut world, service, channel) = limited(0, Quota::DeliveriesPerSecond, QUOTA as u64);
