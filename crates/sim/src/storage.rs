@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use torpor_core::config::TICK;
+use torpor_core::config::{Bounds, TICK};
 use torpor_core::event::Event;
 use torpor_state::DiskError;
 use torpor_state::disk::{Read, ReadId, Write};
@@ -17,6 +17,9 @@ use crate::world::World;
 
 /// The usual time of a read, or of a write without a sync.
 const CACHED_TIME: Duration = us(200);
+
+/// After the faults. A round trip for each of thousands of rows would take longer than the audit waits.
+const TINY_PIECES_LAST: Duration = secs(5);
 
 /// The replicas of a group use both of the store's ways, so a difference between those shows.
 fn works_at_once(node: NodeId) -> bool {
@@ -63,7 +66,7 @@ impl World {
         }
     }
 
-    pub fn read(&mut self, node: NodeId, id: ReadId, read: Read) {
+    pub fn read(&mut self, node: NodeId, id: ReadId, mut read: Read) {
         let [mut before, mut after] = [(); 2].map(|()| self.disk_delay(node, false));
         let machine = &mut self.machines[node];
         machine.reads_done_at = machine.reads_done_at.max(self.now) + machine.read_cost;
@@ -71,6 +74,12 @@ impl World {
         // A reader's thread can stall with its result in hand, while writes go on.
         if self.setup.faults.contains(&Fault::SlowDisk) && self.dice.percent(20) {
             after += self.dice.between(ms(1), ms(400));
+        }
+        if let Read::Changes { bytes_max, .. } = &mut read
+            && self.winding_down
+            && self.faults.ended.is_some_and(|ended| self.now > ended + TINY_PIECES_LAST)
+        {
+            *bytes_max = Bounds::new(1, 1).chunk_bytes;
         }
         if let Read::Snapshot { .. } | Read::Changes { .. } = read {
             before = self.queue_for_snapshots(node, before);

@@ -122,6 +122,8 @@ pub struct Faults {
     copies: BTreeMap<NodeId, Contents>,
     /// Each until then.
     throttled: BTreeMap<NodeId, Instant>,
+    /// When they were last wound down.
+    pub ended: Option<Instant>,
 }
 
 impl World {
@@ -309,5 +311,6 @@ impl World {
         self.overrule_lone_root();
         let disks_idle_at = self.machines.0.iter().map(|machine| machine.disk_idle_at).max();
         self.run_for(disks_idle_at.unwrap_or_default() - self.now);
+        self.faults.ended = Some(self.now);
     }
 }

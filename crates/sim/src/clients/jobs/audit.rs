@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use torpor_check::history::{Action, Change, ChangeResult, Record};
+use torpor_core::config::Bounds;
 use torpor_core::control::{ControlReply, ControlRequest, TenantReply, TenantRequest};
 use torpor_model::call::job::{JobId, JobOp, JobReply, JobSettings, JobState, JobStatus};
 use torpor_model::tenant::TenantState;
@@ -83,6 +84,7 @@ impl World {
                         .map(|it| (it.id, it.attempts - u32::from(it.state == JobState::Running))),
                 )
             };
+            changed_at = changed_at.max(self.last_start_beside_a_tiny_entry(service));
             if progress(&listing) != progress(&last) || first.due_unix_ms > now_ms {
                 changed_at = self.now;
             } else if self.now > changed_at + RECOVERY + self.setup.workload.timeout {
@@ -91,6 +93,17 @@ impl World {
             last = listing;
             self.run_for(READ_GAP);
         }
+    }
+
+    /// Jobs take turns at the cells. An entry with no more room for calls than it has cells refuses them before that,
+    /// for as long as other services' jobs fill it. No real node has such bounds.
+    fn last_start_beside_a_tiny_entry(&self, service: &ServiceId) -> Instant {
+        let is_tiny = |it: &Bounds| it.calls <= usize::from(it.hosts) * it.cells_per_host as usize;
+        if !self.setup.bounds.iter().any(is_tiny) {
+            return Instant(0);
+        }
+        let others = self.clients.jobs.all.iter().filter(|it| it.draft.service != *service);
+        others.filter_map(|it| it.runs.last()).map(|it| it.start).max().unwrap_or_default()
     }
 
     pub fn has_a_clock_jumped(&self) -> bool {
