@@ -183,6 +183,7 @@ impl Preparer {
             let origin = origin.restore(&memory_of(component)?)?;
             let world = world(component, settings);
             let mut run = Run::start(&self.0, world, &origin, &program, inputs(now, seed)?)?;
+            drop(origin);
             run.load()?;
             run.warm_up()?;
             Ok(Prepared { memory: run.instance.seal()?.memory().to_vec(), log: run.log })

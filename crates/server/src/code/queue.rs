@@ -26,6 +26,8 @@ pub(crate) struct Capacity {
     pub processes: usize,
     pub cores: usize,
     pub reserve_bytes: usize,
+    /// The part of that which is set aside. On a small node the rest is borrowed.
+    pub own_reserve_bytes: usize,
     /// For all jobs outside the reserve.
     pub common_bytes: usize,
     /// The part of that which is set aside. The rest is borrowed while the node does not use it.
@@ -156,8 +158,8 @@ impl CompileQueue {
 
     /// Outside the reserve nobody passes the first that waits, or a large job might never find memory.
     fn next_turn(&self, now: Instant) -> Option<(u64, Turn)> {
-        let Capacity { processes, cores, reserve_bytes, common_bytes, own_bytes, .. } =
-            self.capacity;
+        let Capacity { processes, cores, common_bytes, own_bytes, .. } = self.capacity;
+        let Capacity { reserve_bytes, own_reserve_bytes, .. } = self.capacity;
         let common = || self.turns().filter(|turn| !turn.is_reserve);
         let held: usize = common().map(|turn| turn.allowance.memory_bytes).sum();
         let threads = |spare_bytes: usize| {
@@ -173,16 +175,20 @@ impl CompileQueue {
             let turn = Turn { allowance, is_reserve: false, borrows, since: now };
             (common().count() < processes - 1).then_some((id, turn))
         };
-        let in_reserve = || {
+        let in_reserve = |ceiling: usize| {
             let weights = self.weights(now);
             let small = self.waiting().filter(|(.., bytes)| *bytes <= reserve_bytes);
             let (id, _, bytes) = small.min_by_key(|(id, tenant, _)| (weights[tenant], *id))?;
-            let allowance =
-                Allowance { memory_bytes: reserve_bytes, threads: threads(reserve_bytes - bytes) };
-            let turn = Turn { allowance, is_reserve: true, borrows: false, since: now };
+            let threads = threads(ceiling.checked_sub(bytes)?);
+            let allowance = Allowance { memory_bytes: ceiling, threads };
+            let borrows = ceiling > own_reserve_bytes;
+            let turn = Turn { allowance, is_reserve: true, borrows, since: now };
             self.turns().all(|turn| !turn.is_reserve).then_some((id, turn))
         };
-        in_common(own_bytes).or_else(in_reserve).or_else(|| in_common(common_bytes))
+        in_common(own_bytes)
+            .or_else(|| in_reserve(own_reserve_bytes))
+            .or_else(|| in_common(common_bytes))
+            .or_else(|| in_reserve(reserve_bytes))
     }
 
     fn turns(&self) -> impl Iterator<Item = &Turn> {
@@ -233,6 +239,7 @@ pub(crate) mod tests {
             processes: cores + 1,
             cores,
             reserve_bytes: 50 * MIB,
+            own_reserve_bytes: 50 * MIB,
             common_bytes: 500 * MIB,
             own_bytes: 100 * MIB,
             node_bytes: 1000 * MIB,
@@ -264,6 +271,23 @@ pub(crate) mod tests {
             assert!(turn.try_recv().unwrap().is_reserve && again.try_recv().is_err());
             assert!(!queue.must_give_way(small, later + 10 * SLICE));
         }
+    }
+
+    #[test]
+    fn the_reserve_borrows_only_for_a_job_that_finds_no_other_room() {
+        let queue = &mut CompileQueue::new(Capacity { reserve_bytes: 200 * MIB, ..capacity(1) });
+        let [(_, mut first), (second, mut turn)] = [(); 2].map(|()| ask(queue, "slow", 150, START));
+        let turn = turn.try_recv().unwrap();
+        assert!(!first.try_recv().unwrap().is_reserve && turn.is_reserve && turn.borrows);
+
+        let later = START + 10 * SLICE;
+        let (modest, mut turn) = ask(queue, "modest", 150, later);
+        assert!(queue.must_give_way(second, later));
+        let mut again = queue.wait(second, 50 * MIB, later);
+        assert_eq!(turn.try_recv().unwrap().allowance.memory_bytes, 200 * MIB);
+        assert!(again.try_recv().is_err(), "a smaller job of a heavier tenant does not pass it");
+        queue.leave(modest, later);
+        assert!(!again.try_recv().unwrap().borrows);
     }
 
     #[test]

@@ -28,6 +28,8 @@ const MEMORY_BYTES_PER_CALL: usize = 32 << 10;
 /// A node has more groups, but only large writes fill a log.
 const FULL_LOGS: usize = 4;
 const CONNECTIONS_MAX: usize = 65_536;
+/// Enough to prepare a Python app.
+const RESERVE_BYTES_MAX: usize = 8 * JOB_BYTES_MIN;
 /// For the store, code files, children and listeners.
 const DESCRIPTORS_RESERVED: usize = 256;
 
@@ -162,7 +164,7 @@ impl Machine {
         let control_connections = (connections / 4).min(4096);
         let sixteenths = |parts: usize| memory.clients / 16 * parts;
         let per_host = |bytes: usize| bytes / usize::from(hosts);
-        let reserve_bytes = (memory.compiles / 2).min(8 * JOB_BYTES_MIN);
+        let own_reserve_bytes = (memory.compiles / 2).min(RESERVE_BYTES_MAX);
         let call_threads = (cores - cores / 4).min(24);
         // That is the front's part of a short call. Such calls stay on half of the hosts.
         let main_call_threads = (cores * 5 / 8).clamp(1, call_threads);
@@ -176,9 +178,10 @@ impl Machine {
             compiles: Capacity {
                 processes: cores.min(64) + 1,
                 cores,
-                reserve_bytes,
-                common_bytes: memory.total / 2 - reserve_bytes,
-                own_bytes: memory.compiles - reserve_bytes,
+                reserve_bytes: (memory.total / 8).clamp(own_reserve_bytes, RESERVE_BYTES_MAX),
+                own_reserve_bytes,
+                common_bytes: memory.total / 2 - own_reserve_bytes,
+                own_bytes: memory.compiles - own_reserve_bytes,
                 node_bytes: memory.total,
             },
             call_threads,
@@ -259,7 +262,7 @@ mod tests {
             let parts = [
                 usize::from(sizing.hosts)
                     * (guest_bytes_per_host + sizing.code_cache_bytes_per_host),
-                compiles.reserve_bytes + compiles.own_bytes,
+                compiles.own_reserve_bytes + compiles.own_bytes,
                 sizing.call_connections.bytes + sizing.control_connections.bytes,
                 sizing.seats * SEAT_BYTES + sizing.body_bytes / 4 * 5,
                 memory.uploads + memory.outbound + memory.to_peers + memory.from_peers,
