@@ -3,6 +3,7 @@
 mod after_response;
 mod heap;
 mod javascript;
+mod node_timeouts;
 mod streamed;
 mod web;
 

@@ -3,7 +3,7 @@
 import { INNER, integerOf, UNTRANSFERABLE } from "../values.js";
 import { type Callback, innerOf, requireInner } from "./options.js";
 import { type Read, Source } from "./source.js";
-import { Queue } from "./steps.js";
+import { invalidState, Queue } from "./steps.js";
 
 type View = ArrayBufferView<ArrayBuffer>;
 type ViewClass = (new (buffer: ArrayBuffer, offset: number, length: number) => View) & { BYTES_PER_ELEMENT?: number };
@@ -150,7 +150,7 @@ export class ByteSource extends Source {
       this.isClosing = true;
       this.isActive = false;
     } else if (fill && fill.filled % fill.elementSize) {
-      this.error(new TypeError("the stream ends within an element of the reader's buffer"));
+      this.error(invalidState("Partial read"));
       throw this.reason;
     } else {
       this.finish();
@@ -328,7 +328,7 @@ export class ReadableStreamBYOBRequest {
 
 function pending({ [INNER]: parts }: ReadableStreamBYOBRequest): NonNullable<typeof parts> {
   if (!parts) {
-    throw new TypeError("the request has had its response");
+    throw invalidState("This BYOB request has been invalidated");
   }
   return parts;
 }

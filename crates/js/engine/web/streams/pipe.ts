@@ -4,7 +4,7 @@ import type { AbortSignal } from "../events.js";
 import { ignore } from "../values.js";
 import { type Sink, type Waiter, WriteLock } from "./sink.js";
 import { type Read, ReadLock, type Source } from "./source.js";
-import { after, deferred, later, rejected, upon } from "./steps.js";
+import { after, deferred, invalidState, later, rejected, upon } from "./steps.js";
 
 export interface PipeOptions {
   preventAbort: boolean;
@@ -97,7 +97,7 @@ export class Pipe implements Read, Waiter {
     } else if (source.state === "closed") {
       sourceClosed();
     } else if (sink.closing || sink.state === "closed") {
-      sinkFailed(new TypeError("the pipe's destination is closed"));
+      sinkFailed(invalidState("Destination WritableStream is closed"));
     } else {
       after(this.#readLock.closed.promise, sourceClosed, sourceFailed);
       after(this.writeLock.closed.promise, ignore, sinkFailed);

@@ -6,7 +6,7 @@ import { ByteSource, classOf, ReadableByteStreamController, viewOf } from "./byt
 import { callbackOf, innerOf, ownerOf, type Strategy, strategyOf, withMark } from "./options.js";
 import { Pipe, type PipeOptions } from "./pipe.js";
 import { type Read, ReadableStreamDefaultController, ReadLock, Source, ValueSource } from "./source.js";
-import { after, deferred, later, rejected, resolved } from "./steps.js";
+import { after, deferred, invalidState, later, rejected, resolved } from "./steps.js";
 import { tee } from "./tee.js";
 import { sinkOf, type WritableStream } from "./writable.js";
 
@@ -47,7 +47,7 @@ function pipeOf(source: Source, destination: unknown, given: unknown): Pipe {
   const { preventAbort, preventCancel, preventClose, signal } = dictionaryOf(given);
   const options: PipeOptions = { preventAbort: !!preventAbort, preventCancel: !!preventCancel, preventClose: !!preventClose, signal: signal === undefined ? signal : requireSignal(signal) };
   if (source.lock || sink.lock) {
-    throw new TypeError("the stream is locked");
+    throw invalidState("ReadableStream is locked");
   }
   return new Pipe(source, sink, options);
 }
@@ -83,7 +83,7 @@ export class ReadableStream<Chunk = any> {
   }
 
   cancel(reason?: unknown): Promise<undefined> {
-    return sourceOf(this).lock ? rejected(new TypeError("the stream is locked")) : this[INNER].cancel(reason);
+    return sourceOf(this).lock ? rejected(invalidState("ReadableStream is locked")) : this[INNER].cancel(reason);
   }
 
   getReader(): ReadableStreamDefaultReader<Chunk>;
@@ -145,7 +145,7 @@ class PromisedRead implements Read {
 }
 
 const lockOf = (reader: unknown) => innerOf(reader, ReadLock, "stream's reader");
-const released = () => rejected(new TypeError("the reader was released"));
+const released = () => rejected(invalidState("The reader is not attached to a stream"));
 
 export class ReadableStreamDefaultReader<Chunk = any> {
   [INNER]: ReadLock;

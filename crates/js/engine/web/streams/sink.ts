@@ -2,7 +2,7 @@
 
 import { AbortController } from "../events.js";
 import { type Callback, checkedSize, type Strategy } from "./options.js";
-import { deferred, Outcome, Queue, rejected, resolved, shallowly, slowly, upon } from "./steps.js";
+import { deferred, invalidState, Outcome, Queue, rejected, resolved, shallowly, slowly, upon } from "./steps.js";
 
 export interface Waiter {
   resolve(value?: undefined): void;
@@ -32,7 +32,7 @@ export class WriteLock {
 
   constructor(sink: Sink) {
     if (sink.lock) {
-      throw new TypeError("the stream is locked");
+      throw invalidState("WritableStream is locked");
     }
     this.sink = sink;
     sink.lock = this;
@@ -46,7 +46,7 @@ export class WriteLock {
 
   release(): void {
     if (this.sink) {
-      const error = new TypeError("the writer was released");
+      const error = invalidState("Writer has been released");
       this.ready.reject(error);
       this.closed.reject(error);
       this.sink = this.sink.lock = undefined;
@@ -105,11 +105,11 @@ export class Sink {
   write(lock: WriteLock, chunk: unknown, waiter: Waiter): void {
     const size = this.size ? this.#sizeOf(chunk) : 1;
     if (this.lock !== lock) {
-      return waiter.reject(new TypeError("the writer was released"));
+      return waiter.reject(invalidState("Writer has been released"));
     }
     if (this.state !== "writable" || this.closing) {
       const isClosed = this.state === "closed" || (this.closing && this.state !== "errored");
-      return waiter.reject(isClosed ? new TypeError("the stream is closed") : this.reason);
+      return waiter.reject(isClosed ? invalidState("WritableStream is closed") : this.reason);
     }
     this.writes.push({ chunk, size, waiter, next: undefined });
     try {
@@ -203,7 +203,7 @@ export class Sink {
 
   close(): Promise<undefined> {
     if (this.closing || this.state === "closed" || this.state === "errored") {
-      return rejected(Object.assign(new TypeError("Invalid state: WritableStream is closed"), { code: "ERR_INVALID_STATE" }));
+      return rejected(invalidState("WritableStream is closed"));
     }
     const { promise } = (this.closing = deferred());
     if (this.isFull && this.state === "writable") {

@@ -2,7 +2,7 @@
 
 import { ignore, INNER } from "../values.js";
 import { type Callback, checkedSize, innerOf, requireInner, type Strategy } from "./options.js";
-import { after, Outcome, Queue, rejected, resolved, shallowly, slowly, upon } from "./steps.js";
+import { after, invalidState, Outcome, Queue, rejected, resolved, shallowly, slowly, upon } from "./steps.js";
 
 /** One of its methods is called once. */
 export interface Read {
@@ -23,7 +23,7 @@ export class ReadLock {
     readonly isByob = false,
   ) {
     if (source.lock) {
-      throw new TypeError("the stream is locked");
+      throw invalidState("ReadableStream is locked");
     }
     this.source = source;
     source.lock = this;
@@ -33,7 +33,7 @@ export class ReadLock {
   release(): void {
     const { source } = this;
     if (source) {
-      const error = new TypeError("the reader was released");
+      const error = invalidState("Reader released");
       this.closed.reject(error);
       source.released();
       this.source = source.lock = undefined;
@@ -104,7 +104,7 @@ export abstract class Source {
 
   requireOpen(): void {
     if (this.isClosing || this.state !== "readable") {
-      throw Object.assign(new TypeError("Invalid state: Controller is already closed"), { code: "ERR_INVALID_STATE" });
+      throw invalidState("Controller is already closed");
     }
   }
 

@@ -9,6 +9,11 @@ export const rejected: (reason: unknown) => Promise<never> = Promise.reject.bind
 export const deferred: () => PromiseWithResolvers<any> = Promise.withResolvers.bind(Promise);
 export const later: (job: () => void) => void = Reflect.get(globalThis, "queueMicrotask");
 
+/** With Node's words and code, which packages match. */
+export function invalidState(words: string): TypeError {
+  return Object.assign(new TypeError(`Invalid state: ${words}`), { code: "ERR_INVALID_STATE" });
+}
+
 type Reaction = (value: any) => unknown;
 
 export const after = then.call.bind(then) as (promise: Promise<unknown>, onValue?: Reaction, onError?: Reaction) => Promise<any>;

@@ -5,7 +5,7 @@ import { type Callback, callbackOf, innerOf, ownerOf, requireInner, type Strateg
 import { ReadableStream } from "./readable.js";
 import { Sink } from "./sink.js";
 import { ValueSource } from "./source.js";
-import { after, deferred, rejected, shallowly, slowly, upon } from "./steps.js";
+import { after, deferred, invalidState, rejected, shallowly, slowly, upon } from "./steps.js";
 import { WritableStream } from "./writable.js";
 
 interface Endings {
@@ -172,6 +172,6 @@ export class TransformStreamDefaultController<Chunk = any> {
 
   terminate(): void {
     transformOf(this).close();
-    this[INNER].stopWriting(new TypeError("the TransformStream was terminated"));
+    this[INNER].stopWriting(invalidState("TransformStream has been terminated"));
   }
 }

@@ -4,7 +4,7 @@ import type { AbortSignal } from "../events.js";
 import { INNER } from "../values.js";
 import { callbackOf, innerOf, ownerOf, requireInner, strategyOf, withMark } from "./options.js";
 import { Sink, WriteLock } from "./sink.js";
-import { deferred, rejected } from "./steps.js";
+import { deferred, invalidState, rejected } from "./steps.js";
 
 export const sinkOf = (stream: unknown): Sink => innerOf(stream, Sink, "WritableStream");
 
@@ -34,11 +34,11 @@ export class WritableStream {
   }
 
   abort(reason?: unknown): Promise<undefined> {
-    return this.locked ? rejected(new TypeError("the stream is locked")) : this[INNER].abort(reason);
+    return this.locked ? rejected(invalidState("WritableStream is locked")) : this[INNER].abort(reason);
   }
 
   close(): Promise<undefined> {
-    return this.locked ? rejected(new TypeError("the stream is locked")) : this[INNER].close();
+    return this.locked ? rejected(invalidState("WritableStream is locked")) : this[INNER].close();
   }
 
   getWriter(): WritableStreamDefaultWriter {
@@ -47,7 +47,7 @@ export class WritableStream {
 }
 
 const lockOf = (writer: unknown) => innerOf(writer, WriteLock, "WritableStreamDefaultWriter");
-const released = () => new TypeError("the writer was released");
+const released = () => invalidState("Writer is not bound to a WritableStream");
 
 export class WritableStreamDefaultWriter {
   [INNER]: WriteLock;

@@ -3,7 +3,7 @@
 const EventEmitter = require("events");
 const { IncomingMessage } = require("_http_incoming");
 const { OutgoingMessage } = require("_http_outgoing");
-const { bodyPipe, fill, headersOf, socketFor, withoutFraming } = require("internal/http-server");
+const { bodyPipe, fill, headersOf, withoutFraming } = require("internal/http-server");
 const { isURL, urlToHttpOptions } = require("internal/url");
 
 /** A request with one of these would silently go another way than it asks. */
@@ -20,7 +20,7 @@ Object.assign(Object.setPrototypeOf(Agent.prototype, EventEmitter.prototype), { 
 
 class ClientRequest extends OutgoingMessage {
   #abort = new engine.AbortController();
-  #timer = 0;
+  #isTimed = false;
 
   constructor(usualProtocol: string, ...given: any[]) {
     super();
@@ -39,7 +39,7 @@ class ClientRequest extends OutgoingMessage {
     if (/[#\x7f-\xff]/.test(this.path)) {
       engine.stub("a path of node:http with # or beyond ASCII")();
     }
-    const { headers = {}, auth, signal, timeout } = options;
+    const { headers = {}, auth, signal, timeout = options.agent?.options?.timeout } = options;
     if (Array.isArray(headers)) {
       headers.flat().forEach((it, at, all) => at % 2 || this.appendHeader(it, all[at + 1]));
     } else {
@@ -55,6 +55,9 @@ class ClientRequest extends OutgoingMessage {
     this.socket = bodyPipe(() => this, (body: unknown) => this.#send(server, body), (error: Error) => this.destroy(error));
     this.socket._httpMessage = this;
     this.socket.on("drain", () => this.emit("drain"));
+    this.socket.on("timeout", () => this.res?.emit("timeout"));
+    // A server that wants no more of the body may still answer.
+    this.socket.on("close", () => this.socket.isUnwanted || this.destroy((!this.res && this.socket.errored) || undefined));
     engine.nextTick(() => this.emit("socket", this.socket));
     // The node passes on no interim response, and a client may send its body without one.
     if (/100-continue/i.test(this.getHeader("expect"))) {
@@ -65,18 +68,23 @@ class ClientRequest extends OutgoingMessage {
     if (signal?.aborted) {
       abort();
     }
-    this.setTimeout(timeout);
+    if (timeout !== undefined) {
+      this.setTimeout(timeout);
+    }
   }
 
   _implicitHeader(): void {
     this._storeHeader("\r\n", this[require("internal/http").kOutHeaders]);
   }
 
-  /** It counts until the answer's head has come. */
-  setTimeout(delay?: number, listener: Callback = engine.ignore): this {
-    engine.clearTimeout(this.#timer);
-    this.#timer = delay ? engine.setTimeout(() => this.emit("timeout"), delay) : 0;
-    return this.once("timeout", listener);
+  /** The request hears only of its socket's first timeout. */
+  setTimeout(delay: number, listener?: Callback): this {
+    if (!this.#isTimed) {
+      this.#isTimed = true;
+      this.socket.prependOnceListener("timeout", () => this.emit("timeout"));
+    }
+    this.socket.setTimeout(this.destroyed ? 0 : delay);
+    return listener ? this.once("timeout", listener) : this;
   }
 
   setNoDelay(): void {}
@@ -92,7 +100,8 @@ class ClientRequest extends OutgoingMessage {
   destroy(error?: Error): this {
     if (!this.destroyed) {
       this.destroyed = true;
-      this.setTimeout(0).#abort.abort();
+      this.socket.setTimeout(0);
+      this.#abort.abort();
       const reason = error ?? (this.res ? undefined : Object.assign(new Error("socket hang up"), { code: "ECONNRESET" }));
       engine.nextTick(() => (reason && this.emit("error", reason), this.emit("close")));
     }
@@ -109,9 +118,9 @@ class ClientRequest extends OutgoingMessage {
     const sent = engine.exchange({ method: this.method, url: server, headers: headers[engine.INNER], content }, this.#abort.signal, this.path);
     const receive = (parts: Awaited<typeof sent>) => {
       const response = new engine.Response(engine.INNER, parts);
-      this.res = Object.assign(fill(new IncomingMessage(socketFor(engine.ignore)), response), { req: this, statusCode: response.status, statusMessage: response.statusText });
+      this.res = Object.assign(fill(new IncomingMessage(this.socket), response), { req: this, statusCode: response.status, statusMessage: response.statusText });
       this.res.on("close", () => this.destroy());
-      if (!this.setTimeout(0).emit("response", this.res)) {
+      if (!this.emit("response", this.res)) {
         this.res.resume();
       }
     };

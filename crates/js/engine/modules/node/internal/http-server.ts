@@ -10,6 +10,8 @@ type Response = InstanceType<typeof engine.Response>;
 
 const FIRST_FREE_PORT = 49152;
 const BODILESS = [204, 205, 304];
+/** Tells a socket that bytes have come. */
+const MOVED = Symbol("moved");
 const servers = new Map<number, any>();
 
 /** Packages call it without `new`. */
@@ -18,7 +20,7 @@ function Server(this: any, ...given: unknown[]): object {
   EventEmitter.call(server);
   server.options = given.find((it) => typeof it === "object") ?? {};
   given.filter((it) => typeof it === "function").forEach((listener) => server.on("request", listener));
-  return Object.assign(server, { listening: false });
+  return Object.assign(server, { listening: false, timeout: 0 });
 }
 
 Object.assign(Object.setPrototypeOf(Server.prototype, EventEmitter.prototype), {
@@ -45,8 +47,10 @@ Object.assign(Object.setPrototypeOf(Server.prototype, EventEmitter.prototype), {
   },
   closeAllConnections: engine.ignore,
   closeIdleConnections: engine.ignore,
+  setTimeout(this: any, timeout: number, listener?: Callback) {
+    return Object.assign(listener ? this.on("timeout", listener) : this, { timeout });
+  },
   ref: itself,
-  setTimeout: itself,
   unref: itself,
 });
 
@@ -54,25 +58,37 @@ function itself(this: unknown): unknown {
   return this;
 }
 
-/** What a message takes for its socket. Only the bytes of a body are written to it. */
+/** What a message takes for its socket. Only the bytes of a body are written to it. It times out when no bytes move either way. */
 function socketFor(write: (chunk: Uint8Array, done: Callback) => void): any {
-  const socket = new Duplex({ read: engine.ignore, write: (chunk: Uint8Array, _: string, done: Callback) => write(chunk, done) });
-  return Object.assign(socket.on("error", engine.ignore), { ref: itself, setKeepAlive: itself, setNoDelay: itself, setTimeout: itself, unref: itself });
+  const socket = new Duplex({ read: engine.ignore, write: (chunk: Uint8Array, _: string, done: Callback) => write(chunk, () => (moved(), done())) });
+  let timer = 0;
+  const moved = () => {
+    engine.clearTimeout(timer);
+    timer = socket.timeout && engine.setTimeout(() => socket.emit("timeout"), socket.timeout);
+  };
+  const setTimeout = (delay = 0, listener?: Callback) => {
+    socket.timeout = delay;
+    moved();
+    return listener ? socket[delay ? "once" : "removeListener"]("timeout", listener) : socket;
+  };
+  return Object.assign(socket.on("error", engine.ignore), { [MOVED]: moved, ref: itself, setKeepAlive: itself, setNoDelay: itself, setTimeout, unref: itself });
 }
 
 /** Gives it the headers and the body of a request or a response. */
 function fill(message: any, source: Request | Response, more: string[] = []): any {
   const lines = [...source.headers[engine.INNER].flat(), ...more];
   let reader: { read(): Promise<{ done: boolean; value?: Uint8Array }> } | undefined;
+  const moved = message.socket[MOVED];
   const end = () => Object.assign(message, { complete: true }).push(null);
   const abort = (cause: unknown) => message.destroy(Object.assign(new Error("aborted", { cause }), { code: "ECONNRESET" }));
+  moved();
   message._addHeaderLines(lines, lines.length);
   message._read = () => {
     if (!message._consuming) {
       [message._consuming, message._readableState.readingMore] = [true, false];
     }
     reader ??= source.body?.getReader();
-    const pass = ({ done, value }: { done: boolean; value?: Uint8Array }) => (done ? end() : value!.length ? message.push(value) : message._read());
+    const pass = ({ done, value }: { done: boolean; value?: Uint8Array }) => (moved(), done ? end() : value!.length ? message.push(value) : message._read());
     return reader ? reader.read().then(pass, abort) : end();
   };
   return Object.assign(message, { complete: !source.body, httpVersion: "1.1", httpVersionMajor: 1, httpVersionMinor: 1 });
@@ -107,7 +123,7 @@ function bodyPipe(outgoing: () => any, begin: (body: unknown) => void, fail: Cal
       return begin(engine.joined(first));
     }
     const pull = () => ([resume, resume = undefined][0] as Callback | undefined)?.();
-    begin(new engine.ReadableStream({ start: (it) => void (controller = it), pull, cancel: () => void socket.destroy() }));
+    begin(new engine.ReadableStream({ start: (it) => void (controller = it), pull, cancel: () => void Object.assign(socket, { isUnwanted: true }).destroy() }));
     first.forEach((chunk) => chunk.length && controller.enqueue(chunk));
     outgoing().prependOnceListener("finish", () => socket.destroyed || controller.close());
   };
@@ -160,12 +176,16 @@ function serve(port: number, request: Request): Promise<Response> {
     Object.assign(response, { writeContinue: engine.ignore, writeEarlyHints: (_: unknown, done?: Callback) => done?.(), writeProcessing: engine.ignore });
     response.assignSocket(socket);
     socket.on("drain", () => response.writableNeedDrain && ((response[require("internal/http").kNeedDrain] = false), response.emit("drain")));
+    socket.setTimeout(server.timeout).on("timeout", () => {
+      const listeners = [...(incoming.complete ? [] : [incoming]), response, server];
+      return listeners.filter((it) => it.emit("timeout", socket)).length || socket.destroy();
+    });
     response.on("finish", () => {
-      response.detachSocket(socket);
+      response.detachSocket(socket.setTimeout(0));
       engine.nextTick(() => Object.assign(response, { _closed: true, destroyed: true }).emit("close"));
     });
     server.emit("request", incoming, response);
   });
 }
 
-export = { Server, bodyPipe, fill, headersOf, serve, socketFor, withoutFraming };
+export = { Server, bodyPipe, fill, headersOf, serve, withoutFraming };
