@@ -22,6 +22,11 @@ VALUES = [
 extras.register_uuid()
 
 
+class Price(float):
+    def __repr__(self) -> str:
+        return f"{self:.2f}"
+
+
 @contextmanager
 def raises(kind: type[Exception]) -> Iterator[list[Any]]:
     caught: list[Any] = []
@@ -50,10 +55,44 @@ def check_values(cursor: Any) -> None:
     )
     assert ask(sql.SQL("SELECT 1 AS {}").format(sql.Identifier('a"b'))) == 1
     assert cursor.description[0][:2] == ('a"b', psycopg2.NUMBER)
+    assert extensions.INTERVAL("-5", cursor) == timedelta(microseconds=-5)
+    assert cursor.mogrify("%s %s", [extensions.Float(1), Price(2)]) == b"1 2.00"
     with raises(ValueError):
         ask("SELECT %s", ["a\0"])
     with raises(psycopg2.ProgrammingError):
         ask("SELECT %s", [{}])
+
+
+def check_cursors(database: Any, cursor: Any) -> None:
+    def state(it: Any) -> object:
+        return it.rowcount, it.statusmessage, it.query
+
+    cursor.execute("SELECT 1")
+    with raises(IndexError):
+        cursor.execute("SELECT %s", [])
+    assert state(cursor) == (1, "SELECT 1", None)
+    with raises(psycopg2.ProgrammingError):
+        cursor.fetchone()
+    assert (cursor.rowcount, cursor.description) == (-1, None)
+    with raises(ZeroDivisionError):
+        cursor.executemany("SELECT %s", ([2 // it] for it in [2, 1, 0]))
+    assert (state(cursor), cursor.description) == ((2, "SELECT 1", b"SELECT 2"), None)
+    named, held = database.cursor("named"), database.cursor("held", withhold=True)
+    with raises(psycopg2.ProgrammingError):
+        named.callproc("abs", [1])
+    named.execute("SELECT 1")
+    held.execute("SELECT generate_series(1, 3)")
+    database.commit()
+    with raises(psycopg2.ProgrammingError):
+        named.close()
+    held.scroll(1)
+    assert (held.rowcount, held.fetchall()) == (-1, [(2,), (3,)])
+    held.close()
+    assert database.status == extensions.STATUS_READY
+    with raises(errors.DivisionByZero):
+        cursor.execute("SELECT 1 / 0")
+    assert state(cursor) == (-1, "", b"SELECT 1 / 0")
+    database.rollback()
 
 
 def check_tables(database: Any, cursor: Any) -> None:
@@ -85,6 +124,7 @@ def check_tables(database: Any, cursor: Any) -> None:
 def check() -> None:
     database = psycopg2.connect(os.environ["DATABASE_URL"])
     check_values(database.cursor())
+    check_cursors(database, database.cursor())
     check_tables(database, database.cursor())
     with raises(psycopg2.OperationalError):
         psycopg2.connect(os.environ["DATABASE_URL"], dbname="absent")

@@ -124,6 +124,9 @@ def of_calendar(kind: Any, is_aware: bool = False) -> Parser:
 
 
 def parse_interval(text: str, _: object) -> timedelta:
+    # As Redshift gives them.
+    if text.removeprefix("-").isdigit():
+        return timedelta(microseconds=int(text))
     if not (parts := INTERVAL.fullmatch(text)):
         raise NotSupportedError(f"only the IntervalStyle postgres is supported: {text}")
     years, months, days, sign, hours, minutes, seconds = parts.groups("0")

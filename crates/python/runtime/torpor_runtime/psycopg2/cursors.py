@@ -49,8 +49,8 @@ class cursor:
         return self
 
     def __next__(self) -> Any:
-        self._check()
-        if self.name and not (self._result and self.rownumber < self._result.rows):
+        self._check_rows()
+        if self.name and self.rownumber >= self.rowcount:
             self._ask(f"FETCH FORWARD {self.itersize} FROM")
         if not (rows := self._take(1)):
             raise StopIteration
@@ -64,21 +64,34 @@ class cursor:
         if self.closed:
             raise InterfaceError("cursor already closed")
 
-    def _is_valid(self) -> bool:
-        return self.withhold or self._transaction == self.connection._ended
+    def _check_transaction(self) -> None:
+        if self.name and not self.withhold:
+            if self._transaction != self.connection._ended:
+                raise ProgrammingError("named cursor isn't valid anymore")
+
+    def _check_rows(self) -> None:
+        self._check()
+        if not self._result:
+            self._forget()
+            if not self.name:
+                raise ProgrammingError("no results to fetch")
+        self._check_transaction()
+
+    def _forget(self) -> None:
+        self._result = self.description = None
+        self.rowcount, self.rownumber = -1, 0
 
     def _type_of(self, oid: int) -> Type:
         scopes = self.string_types, self.connection.string_types, string_types
         return next((it[oid] for it in scopes if oid in it), TYPES["STRING"])
 
-    def _run(self, sql: bytes) -> int:
-        self._result = self.description = self.statusmessage = None
-        self.rowcount, self.rownumber = -1, 0
-        if not (self.name and self.withhold and self.query and sql is not self.query):
+    def _run(self, sql: bytes, may_begin: bool = True) -> int:
+        self._result = None
+        if may_begin:
             self.connection._begin()
-        return self._accept(self.connection._run(sql, self))
-
-    def _accept(self, result: Result) -> int:
+        self._forget()
+        self.statusmessage = ""
+        result: Result = self.connection._run(sql, self)
         if result.status == EMPTY_QUERY:
             raise ProgrammingError("can't execute an empty query")
         self.statusmessage = text(pq.cmdStatus(result.address))
@@ -90,24 +103,26 @@ class cursor:
             self._types = [self._type_of(it.type_code or 0) for it in columns]
         return result.status
 
-    def _ask(self, command: str) -> None:
+    def _ask(self, command: str, may_begin: bool = True) -> None:
         """Of the server's cursor."""
         assert self.name
-        if not self._is_valid():
-            raise ProgrammingError("named cursor isn't valid anymore")
-        self._run(self._encoded(f"{command} {identifier(self.name)}"))
+        self._check_transaction()
+        sql = self._encoded(f"{command} {identifier(self.name)}")
+        self._run(sql, may_begin and not self.withhold)
 
     def _exists(self) -> bool:
         """Another statement may have declared it."""
-        sql = b"SELECT FROM pg_catalog.pg_cursors WHERE name = %s"
-        name = quoted(self.name, self.connection)
-        return bool(self.query or self.connection._run(sql % name).rows)
+        if not self.query:
+            sql = b"SELECT 1 FROM pg_catalog.pg_cursors WHERE name = %s"
+            self._run(sql % quoted(self.name, self.connection), may_begin=False)
+        return bool(self.query or self.rowcount)
 
     def _take(self, count: int) -> list[Any]:
         if not (result := self._result):
             raise ProgrammingError("no results to fetch")
         first, rows = self.rownumber, []
-        self.rownumber = result.rows if count < 0 else min(first + count, result.rows)
+        left = max(self.rowcount - first, 0)
+        self.rownumber += left if count < 0 else min(count, left)
         for number in range(first, self.rownumber):
             row = tuple(
                 [
@@ -122,11 +137,11 @@ class cursor:
             rows.append(row)
         return rows
 
-    def _fetch(self, count: int) -> list[Any]:
-        self._check()
+    def _fetch(self, count: int | None) -> list[Any]:
+        self._check_rows()
         if self.name:
-            self._ask(f"FETCH FORWARD {'ALL' if count < 0 else count} FROM")
-        return self._take(count)
+            self._ask(f"FETCH FORWARD {'ALL' if count is None else count} FROM")
+        return self._take(-1 if count is None else count)
 
     def _encoded(self, query: Any) -> bytes:
         # As those of `psycopg2.sql` have.
@@ -143,19 +158,10 @@ class cursor:
         return query.encode(self.connection._codec) if isinstance(query, str) else query
 
     def _execute(self, query: Any, values: Any) -> None:
-        self._check()
-        sql = cursor.mogrify(self, query, values)
+        sql = self._encoded(query)
+        self._result = self.query = None
+        sql = cursor.mogrify(self, sql, values)
         if self.name:
-            if self.query:
-                raise ProgrammingError(
-                    "can't call .execute() on named cursors more than once"
-                )
-            if self.connection.autocommit and not self.withhold:
-                raise ProgrammingError(
-                    "can't use a named cursor outside of transactions"
-                )
-            if not self._is_valid():
-                raise ProgrammingError("named cursor isn't valid anymore")
             scroll = {None: "", True: "SCROLL ", False: "NO SCROLL "}[self.scrollable]
             hold = "WITH" if self.withhold else "WITHOUT"
             start = f"DECLARE {identifier(self.name)} {scroll}CURSOR {hold} HOLD FOR "
@@ -172,19 +178,35 @@ class cursor:
         return sql if vars is None else filled(sql, vars, self.connection)
 
     def execute(self, query: Any, vars: Any = None) -> None:
+        if self.name and self.query:
+            raise ProgrammingError(
+                "can't call .execute() on named cursors more than once"
+            )
+        if self.name and self.connection.autocommit and not self.withhold:
+            raise ProgrammingError("can't use a named cursor outside of transactions")
+        self._check_transaction()
+        self._check()
         self._execute(query, vars)
 
-    def executemany(self, query: Any, vars_list: Iterable[Any]) -> None:
+    def _check_unnamed(self, method: str) -> None:
         self._check()
         if self.name:
-            raise ProgrammingError("can't call .executemany() on named cursors")
-        total = 0
-        for values in vars_list:
+            raise ProgrammingError(f"can't call .{method}() on named cursors")
+
+    def executemany(self, query: Any, vars_list: Iterable[Any]) -> None:
+        self.rowcount = -1
+        self._check_unnamed("executemany")
+        rest, last = iter(vars_list), -1
+        # An error of the iterator leaves the total, and one of the values the last count.
+        self.rowcount = total = 0
+        for values in rest:
+            self.rowcount = last
             self._execute(query, values)
-            total = -1 if -1 in (total, self.rowcount) else total + self.rowcount
-        self.rowcount, self._result, self.description = total, None, None
+            self._result, self.description, last = None, None, self.rowcount
+            self.rowcount = total = -1 if -1 in (total, last) else total + last
 
     def callproc(self, procname: str, parameters: Any = None) -> Any:
+        self._check_unnamed("callproc")
         is_named = isinstance(parameters, Mapping)
         values = list(parameters.values() if is_named else parameters or [])
         names = (
@@ -203,14 +225,15 @@ class cursor:
         return self._fetch(self.arraysize if size is None else size)
 
     def fetchall(self) -> list[Any]:
-        return self._fetch(-1)
+        return self._fetch(None)
 
     def scroll(self, value: int, mode: str = "relative") -> None:
         self._check()
         if mode not in ("relative", "absolute"):
             raise ProgrammingError("scroll mode must be 'relative' or 'absolute'")
         if self.name:
-            return self._ask(f"MOVE {'ABSOLUTE ' * (mode == 'absolute')}{value:d} FROM")
+            self._ask(f"MOVE {'ABSOLUTE ' * (mode == 'absolute')}{value:d} FROM")
+            return self._forget()
         value += self.rownumber if mode == "relative" else 0
         if not 0 <= value < self.rowcount:
             raise ProgrammingError("scroll destination out of bounds")
@@ -225,9 +248,9 @@ class cursor:
     setoutputsize = setinputsizes
 
     def close(self) -> None:
-        if self.name and not self.closed and self._is_valid():
+        if self.name and not self.closed:
             if self.connection.get_transaction_status() != IN_ERROR and self._exists():
-                self._ask("CLOSE")
+                self._ask("CLOSE", may_begin=False)
         self._is_closed, self._result = True, None
 
     def copy_expert(self, sql: Any, file: Any, size: int = 8192) -> None:
@@ -257,7 +280,7 @@ class cursor:
                 )
         try:
             while address := pq.getResult(native):
-                self._accept(self.connection._checked(address, self))
+                self.rowcount = self.connection._checked(address, self).changed_rows()
         except DatabaseError:
             # libpq learns the transaction's state only after the error.
             pq.clear(pq.getResult(native))

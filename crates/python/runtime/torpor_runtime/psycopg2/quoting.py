@@ -72,8 +72,8 @@ class Int(Adapter):
 class Float(Adapter):
     def sql(self) -> str:
         if math.isfinite(self.adapted):
-            return repr(float(self.adapted))
-        return f"'{decimal.Decimal(self.adapted)}'::float"
+            return repr(self.adapted)
+        return f"'{decimal.Decimal(float(self.adapted))}'::float"
 
 
 class Decimal(Adapter):
