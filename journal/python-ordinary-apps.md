@@ -53,8 +53,17 @@ So `torpor.channels.Socket` reads a request's events inside an ordinary view.
 A preparation asked for eight times its sources, which for Python is more than the compilers' reserve, and only the reserve gives way. It now asks for at most the reserve at first, and for four times as much if it runs out.
 A node's first compile of an engine is still a large job, and takes its turn among the others.
 
-**Open.** That helps only where the reserve is large. A node of 4 GiB has 84 MiB, so the preparation runs out while it reads its 65 MiB of sources, and waits after all. With 16 GiB it passes.
-The test had first passed only because its node was sized from four cores of a large machine. It now sets the memory. Sources that are mapped, and not copied twice, might fit.
+That helped only where the reserve was large. A node of 4 GiB had 84 MiB, so the preparation ran out while it read its 65 MiB of sources, and waited after all.
+The test had first passed only because its node was sized from four cores of a large machine. It now sets the memory.
+
+| Option | Why not, or why |
+|---|---|
+| Mapping the sources, in place of copying them twice | Counted from the code, it would still not fit. A preparation has a stack of 32 MiB, and up to four memories of at least 19 MiB each. |
+| Letting preparations give way outside the reserve too | A slow one might then never end. |
+| Lending the reserve what the other compilers leave | A tenant's endless code could hold that too. |
+| **A reserve of an eighth of the node, up to 384 MiB, which borrows what is not set aside** | Other compiles borrow in the same way. It borrows only for a job that would otherwise wait, and no job gets less than before. |
+
+FastAPI with the OpenAI client fits in 384 MiB. A preparation that needs more than the reserve is a large job, and takes its turn.
 
 ## Beside CPython
 
@@ -75,10 +84,26 @@ The test had first passed only because its node was sized from four cores of a l
 | psycopg 3 took a reset connection to be open, so SQLAlchemy's `pool_pre_ping` raised in place of connecting again | The engine's `recv` and `send` give `ECONNRESET` for WASI's `EIO`. That replaced psycopg2's matching of messages. |
 | `create_all()` never ran for `raw_connection()`, or for a second engine of the same database | It hung on one engine's event, and now runs from the method that gives every connection. |
 | After a failed `COPY`, psycopg2's transaction was "active" | It reads libpq's last result. |
-| SQLite's `'localtime'` and `'utc'` give `NULL` | Open. The CPython that we link has a SQLite built with `OMIT_LOCALTIME`. |
+| SQLite's `'localtime'` and `'utc'` give `NULL` | The CPython that we link has a SQLite built with `OMIT_LOCALTIME`. The engine [builds its own](#sqlite). |
 
 psycopg2 was compared with its native code on 934 values, most of them random, and on 1,125 random steps of transactions, named cursors and copies. No stored row differed.
-It still differs in `rowcount` after some failures, in closing a named cursor whose transaction has ended, in refusing other styles of intervals, and in a `float`'s subclasses and `Float(1)`, which it writes as floats.
+It differed in `rowcount` after some failures, in closing a named cursor whose transaction has ended, and in a `float`'s subclasses and `Float(1)`.
+
+A second comparison also read `rowcount`, `rownumber`, `description`, `statusmessage`, `query` and the transaction's state after each step. It ran our Python on a native libpq.
+At first 5,184 of 6,000 random runs of a cursor differed, most in `statusmessage` after an error. After the repairs, none of 12,000 runs of up to nine steps did.
+
+Intervals in another `IntervalStyle` still raise a `NotSupportedError`. The native code raises that for ISO 8601, and misreads the other two styles with no error.
+
+### SQLite
+
+| Option | Why not, or why |
+|---|---|
+| Replacing the date functions from Python | It would miss connections that are made in other ways, and `'now'` would move within a statement. |
+| Building the module `_sqlite3`, as we build `_ssl` | It would be that of CPython 3.13, and the old SQLite would stay as dead code. |
+| **Building SQLite, and having the linker put it under CPython's own module** | CPython's library exports none of those functions, but names them. The linker leaves out the old code, and fails if a call has no replacement. |
+
+The 473 tests that we could load of CPython 3.13's suite for `sqlite3` pass and fail alike before and after. A file in WAL mode, which was "not a database", now opens too.
+SQLite asks for local time while Python has let go of its lock, so the engine takes that back to read `TZ`.
 
 ### Large memories
 
@@ -93,3 +118,4 @@ It still differs in `rowcount` after some failures, in closing a named cursor wh
 
 The cold call is a median, and its CPU a mean, which probably holds the one load of the base. So the cliff at 40 MiB is gone, and a wake costs about 1 ms for each MiB that is in no base.
 There is another at 64 MiB, where an image ends: a deploy took 34 to 36 s of CPU, and a service 100 MB. The build said nothing of that, and now warns.
+That bound limits what a tenant's image can make a node unpack, and a higher one would only move the cliff. So it stays.

@@ -1,6 +1,7 @@
 """What Python says of local time: as an app, for the zone of its query, and as a program."""
 
 import os
+import sqlite3
 import time
 from collections.abc import Iterator
 from datetime import date, datetime
@@ -12,6 +13,12 @@ STAMPS = [0, 1_690_000_000, 1_700_000_000, 1_711_846_800, 1_729_990_800, 2_100_0
 
 
 def each_fact() -> Iterator[object]:
+    # It comes first, as SQLite may be the first to need the zone.
+    query = """SELECT datetime(?1, 'unixepoch', 'localtime'), strftime('%s', ?1, 'unixepoch', 'utc'),
+        date(?1, 'unixepoch', 'localtime', 'start of day', '+1 day', 'utc')"""
+    database = sqlite3.connect(":memory:")
+    yield [database.execute(query, [stamp]).fetchone() for stamp in STAMPS]
+    database.close()
     yield time.tzname, time.timezone, time.altzone, time.daylight
     for stamp in STAMPS:
         local, fields = datetime.fromtimestamp(stamp), time.localtime(stamp)

@@ -48,6 +48,12 @@ build_libpq() {
   "$AR_wasm32_wasip2" rcD libpq.a ./*.o
 }
 
+# It replaces the one in CPython's library, which has no local time and cannot read a file in WAL mode.
+build_sqlite() {
+  compile_all -O2 -w -DSQLITE_{ENABLE_{MATH_FUNCTIONS,PERCENTILE},OMIT_{RANDOMNESS,SHARED_CACHE}} \
+    -DHAVE_LOCALTIME_R -Dlocaltime_r=__wrap_localtime_r <<<"$sources/sqlite/sqlite3/sqlite3.c"
+}
+
 build_python_modules() {
   cp -r "$work/host/env/include/python3.14" include
   "$work/host/env/bin/python" "$engine/pyconfig.py" "$sources"/cpython/library/_sysconfigdata*.py \
@@ -60,6 +66,7 @@ build_libraries() {
   once openssl build_openssl &
   local openssl=$!
   once postgresql configure_postgresql
+  once sqlite build_sqlite
   wait $openssl
   anew libpq build_libpq
   anew modules build_python_modules

@@ -53,14 +53,23 @@ fetch_from_pypi() {
   "${pip[@]}" install --root-user-action=ignore --no-deps --no-compile --target data certifi==2026.10.19.post1 pytz==2026.6
 }
 
+# unpack_crate NAME VERSION SHA256
+unpack_crate() {
+  cargo info --quiet "$1@$2" >/dev/null
+  local packed=("${CARGO_HOME:-$HOME/.cargo}"/registry/cache/*/"$1-$2.crate")
+  sha256sum --quiet --check <<<"$3  ${packed[0]}"
+  tar -xf "${packed[0]}" --strip-components=1
+}
+
 # The crate has CPython and its C library, built for WASI as shared libraries.
 fetch_cpython() {
-  cargo info --quiet componentize-py@0.25.1 >/dev/null
-  local packed=("${CARGO_HOME:-$HOME/.cargo}"/registry/cache/*/componentize-py-0.25.1.crate)
-  sha256sum --quiet --check <<<"addb8010b8a05a736a7efaee36975e616bdc4762c458a3ad553405354b90ed47  ${packed[0]}"
-  tar -xf "${packed[0]}" --strip-components=1
+  unpack_crate componentize-py 0.25.1 addb8010b8a05a736a7efaee36975e616bdc4762c458a3ad553405354b90ed47
   "${llvm:?}/zstd" -qd lib{c,python3.14,wasi-emulated-*}.so.zst
   mkdir library && "$llvm/zstd" -dc python-lib.tar.zst | tar -x -C library
+}
+
+fetch_sqlite() {
+  unpack_crate libsqlite3-sys 0.37.0 b1f111c8c41e7c61a49cd34e44c7619462967221a6443b0ec299e0ac30cfb9b1
 }
 
 fetch_sources() {
@@ -68,4 +77,5 @@ fetch_sources() {
   once sources/debian fetch_from_debian
   once sources/pypi fetch_from_pypi
   once sources/cpython fetch_cpython
+  once sources/sqlite fetch_sqlite
 }

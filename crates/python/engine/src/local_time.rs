@@ -8,6 +8,7 @@ use std::path::Path;
 use std::ptr::null_mut;
 
 use pyo3::exceptions::PyValueError;
+use pyo3::ffi;
 use pyo3::prelude::*;
 use tz::{LocalTimeType, TimeZone, TimeZoneSettings};
 
@@ -67,6 +68,8 @@ pub fn set_zone_when_needed(setter: Py<PyAny>) {
 
 fn in_zone(time: i64) -> Option<LocalTimeType> {
     if ZONE.with_borrow(|it| matches!(it, Zone::Unknown(_))) {
+        // SAFETY: the interpreter runs. SQLite calls this while detached, which pyo3 cannot know.
+        let state = unsafe { ffi::PyGILState_Ensure() };
         Python::attach(|py| {
             let setter = ZONE.with_borrow(|zone| match zone {
                 Zone::Unknown(setter) => setter.clone_ref(py),
@@ -75,6 +78,8 @@ fn in_zone(time: i64) -> Option<LocalTimeType> {
             // C can only give a number, so the log has the cause.
             _ = setter.call0(py).map_err(|error| error.display(py));
         });
+        // SAFETY: it is the state from above.
+        unsafe { ffi::PyGILState_Release(state) };
     }
     let found = ZONE.with_borrow(|zone| match zone {
         Zone::Utc => LocalTimeType::new(0, false, Some(b"UTC")).ok(),

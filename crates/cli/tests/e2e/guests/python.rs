@@ -7,7 +7,6 @@ use std::process::Command;
 use std::time::{Duration, UNIX_EPOCH};
 
 use serde_json::{Value, json};
-use torpor_check::expect_failure;
 
 use super::{Streamed, assert_first_piece_arrives};
 use crate::harness::{Cluster, OPEN_LOOPBACK, Origin, repo, run, wait_until};
@@ -191,8 +190,8 @@ fn a_call_has_its_files_and_is_told_of_those_that_were_left_out() {
         append(&cluster, file, text);
     }
     std::os::unix::fs::symlink("../../outside", cluster.path("app/data/outside")).unwrap();
-    let towns =
-        "import sqlite3; sqlite3.connect('towns').executescript('CREATE TABLE t AS SELECT 7')";
+    let towns = "import sqlite3; it = sqlite3.connect('towns'); \
+        it.executescript('PRAGMA journal_mode = WAL; CREATE TABLE t AS SELECT 7'); it.close()";
     run(Command::new("python3").args(["-c", towns]).current_dir(cluster.path("app/data"))).ok();
     let long = fs::File::open(cluster.path("app/data/long.txt")).unwrap();
     long.set_modified(UNIX_EPOCH + Duration::from_millis(1_700_000_000_500)).unwrap();
@@ -342,36 +341,9 @@ fn local_time_follows_tz_as_it_does_on_linux() {
 
 #[test]
 #[ignore = "needs Python and its registry"]
-fn sqlite_has_local_time() {
-    let cluster = Cluster::start(1);
-    cluster.cli(&["new", "app", "--language", "python"]).ok();
-    let query = "SELECT datetime(0, 'unixepoch'), datetime(0, 'unixepoch', 'localtime')";
-    let app = format!(
-        "import sqlite3\nprint(*sqlite3.connect(':memory:').execute({query:?}).fetchone())"
-    );
-    fs::write(cluster.path("app/app.py"), app + "\napp = print").unwrap();
-    let built = cluster.cli(&["build", "app"]);
-    assert!(built.stderr.contains("1970-01-01 00:00:00 "), "{built:?}");
-    expect_failure("its modifier gives NULL", || assert!(!built.stderr.contains(":00 None")));
-}
-
-#[test]
-#[ignore = "needs Python and its registry"]
 fn a_change_of_a_secret_passes_another_tenants_endless_top_level_code() {
-    change_a_secret_beside_endless_code("16GiB");
-}
-
-#[test]
-#[ignore = "needs Python and its registry"]
-fn known_issue_on_a_small_node_a_change_of_a_secret_waits_for_endless_code() {
-    torpor_check::expect_failure("the reserve is too small", || {
-        change_a_secret_beside_endless_code("4GiB");
-    });
-}
-
-fn change_a_secret_beside_endless_code(memory: &str) {
     let mut cluster = Cluster::start(1);
-    cluster.configure(0, "memory", memory);
+    cluster.configure(0, "memory", "4GiB");
     cluster.power_cut();
     cluster.cli(&["new", "app", "--language", "python"]).ok();
     append(&cluster, "app.py", "\nimport os\nwhile os.environ.get('KEY') == 'endless': pass\n");

@@ -11,6 +11,7 @@ use anyhow::{Result, ensure};
 use wasmparser::{FuncType, Import};
 
 use crate::library::Library;
+use crate::sqlite;
 
 /// The import that runs every library's constructors.
 pub const CONSTRUCT: &str = "construct_libraries";
@@ -88,6 +89,9 @@ impl<'a> Functions<'a> {
                 if let Some((engine, at)) = definition(libraries, &format!("__wrap_{name}")) {
                     own[*index as usize] = Target::Defined(engine, at);
                 }
+            }
+            for (index, at) in sqlite::replacements(library, &libraries[0])? {
+                own[index as usize] = Target::Defined(0, at);
             }
             targets.push(own);
         }

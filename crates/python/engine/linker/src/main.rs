@@ -7,6 +7,7 @@ mod code;
 mod functions;
 mod layout;
 mod library;
+mod sqlite;
 
 use anyhow::{Context, Result};
 use wasm_encoder::{
@@ -90,11 +91,11 @@ fn code(
     for (number, library) in libraries.iter().enumerate() {
         let (types, numbers) = (&functions.type_numbers[number], &functions.numbers[number]);
         let mut rewriter = Rewriter { types, functions: numbers, globals: &layout.globals[number] };
-        let applied = library.loaders()?;
+        let (applied, replaced) = (library.loaders()?, sqlite::old_functions(library));
         let first = library.imported_functions.len() as u32;
         for (index, (&ty, body)) in (first..).zip(library.functions.iter().zip(&library.bodies)) {
             declared.function(types[ty as usize]);
-            if applied.contains(&index) {
+            if applied.contains(&index) || replaced.contains(&index) {
                 code.function(&trap);
                 continue;
             }
