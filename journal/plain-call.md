@@ -92,3 +92,10 @@ Nothing was changed or built. Each gain below is the most that the profile allow
 | Let the meter's lookup serve `cpu::charge` too | 0.04 µs | They are flushed at different times. |
 
 Together they could bring the call thread from 5% to about 3.5%. Each alone is below what 20 paired rounds can resolve, so compare profiles, or take a hundred rounds.
+
+## The release
+
+With `h2` and the nearest second clock, at `d3b0bae6`, [the quiet machine](release-figures.md) showed 7% more CPU on two cores and 8% to 14% on eight. So the target is missed.
+
+One paired profile of 40 s on an overloaded machine gave 130.5 µs for 0.5.0 and 133.9 for that build, or 2.6% more. The call thread took 4.9% more and the cell hosts 3.4% less, as above.
+No function stands out: apart from those that were inlined differently, the largest rise is 0.6 µs, in lookups of an `IndexMap`. So the rest of the quiet machine's difference lies in pairing's blind spots, and is not traced.
