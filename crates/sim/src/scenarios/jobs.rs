@@ -261,6 +261,29 @@ mod tests {
     }
 
     #[test]
+    fn a_backlog_that_computes_leaves_cpu_to_its_services_callers() {
+        let mut setup = Setup::calm(1);
+        setup.bounds[0].hosts = 1;
+        let mut world = World::new(Plan::default(), setup, Dice::new(0), None);
+        let (service, entry) = (deployed(&mut world).unwrap(), world.any_entry().unwrap());
+        let refused_of_20 = |world: &mut World| {
+            let is_refused = |_: &u32| {
+                world.run_for(ms(500));
+                let draft = CallDraft::plain(&service);
+                let answer = world.wait_on(secs(35), |it, then| _ = it.call(entry, draft, then));
+                answer.unwrap().unwrap().outcome == OutcomeKind::Refusal
+            };
+            (0..20).filter(is_refused).count()
+        };
+        assert_eq!(refused_of_20(&mut world), 0);
+        for _ in 0..200 {
+            send(&mut world, JobDraft::of(&service, "/work/500000")).unwrap();
+        }
+        let refused = refused_of_20(&mut world);
+        torpor_check::expect_failure("jobs take their callers' CPU", || assert_eq!(refused, 0));
+    }
+
+    #[test]
     fn a_retry_gives_a_job_its_own_attempts_whatever_the_generation_takes() {
         let mut world = World::new(Plan::default(), Setup::calm(1), Dice::new(0), None);
         let service = deployed(&mut world).unwrap();
