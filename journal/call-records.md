@@ -26,6 +26,9 @@ and each class keeps its latest. What is rare then lasts longest, with no thresh
 Cutting the largest tenant, as logs do, is fair but fails with many: 40,000 tenants in 32 MiB would each have 800 bytes, too little for the one with a canary. So the level has a floor, below which the least recently called go whole.
 Whatever loses counts remembers up to when, and a verdict on such a window is "unknown".
 
+When the room for counts is full, the largest tenants are cut down to a 128th of it each before any tenant loses all.
+Tenants of which a node has seen only refusals share an eighth of that memory, and one tenant's share of the disk.
+
 ## A name's next owner
 
 Each count and record lies under a generation, and each read brings the [floor](tenant-lifecycle.md) of the present owner. A refusal has no generation, and those of a deletion go on after the word to forget has come.

@@ -50,6 +50,13 @@ The window stays at two, each refusal holds a place for 25 ms, and the shard sta
 A refusal now costs its tenant 64 turns, whatever its cause. That keeps the share small beside up to about 16 such tenants, and changes nothing if all tenants are refused alike.
 The charge is forgotten once a tenant has no tick in line, so it does not cover many tenants with a few refused ticks each. For those, `quota_exceeded` no longer shrinks the window.
 
+The other rules of the pace:
+
+- Nodes load the routes and the code for firings up to 10 s ahead.
+- A slow firing leaves the window after 25 ms, or after up to 250 ms on slow nodes.
+- While commits are slow and other tenants are writing, a shard pauses for up to 50 ms between starts, unless that would make ticks miss their grace.
+- A tenant that holds eight times as many places as are still free has its further ticks put off. Each delay is as long as the tick is already late, but at least 250 ms, and at most a quarter of the grace that is left.
+
 ## Results
 
 Each figure is one run of 30,000 ticks, on six cores of a machine with a load average of 40 to 80. The new builds are the tests' and not a release's.
