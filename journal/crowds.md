@@ -65,3 +65,9 @@ So in an idle cluster of 400, a node needs up to 13 readings to see a shard that
 - After 8 s without calls, the first ones make each node hail all others. At 400 simulated nodes that is 810 envelopes in a second.
 - Requests to a ledger's leader have no window.
 - A node that finds no holder pulls up to 40 maps a second while its peers' versions differ from its own.
+
+## The limits beside those on calls
+
+- Greetings to a silent peer, and changes of status, go out once in 5 ms times the members, which is 2 s at 400.
+- A claim or a sublease is not renewed again until the peer has read the last renewal, or for 1 s.
+- A scrape of the metrics pings 32 members and any in doubt, and otherwise goes by other nodes' reports and broken links.

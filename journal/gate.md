@@ -96,3 +96,10 @@ Calls are hurried where no single line can see the overload:
 **A stall is no overload.** The time that an order lay unread in a cell host does not count toward the second. A call thread that did not run for 25 ms or more gets twice that time to catch up, and a second at most.
 
 A full network refuses nothing by itself, and a refusal from a queue costs many times as much as one at the edge. A call that is let wait at the gate goes on within 100 ms, unless a trial finds a flood by then. One that the entry can run itself does not wait there.
+
+## When the door and the gate begin and end
+
+| Place | Begins when | Ends |
+|---|---|---|
+| The door | Refusals reach 1,000 a second | 1 s after the window last shrank |
+| The gate | The network to most holders is congested, and calls pile up for 100 to 400 ms | 300 ms after it last shrank or refused |
