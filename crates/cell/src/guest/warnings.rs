@@ -22,8 +22,8 @@ pub fn upload_warnings(component: &[u8]) -> Vec<&'static str> {
     );
     let old_python = (holds("torpor_runtime.wsgi") && !holds("torpor_runtime.environment")).then_some(
         "this Python holds the runtime of an older release of Torpor, so top-level code that reads a \
-         secret runs with its default and no error: copy entry.py, torpor_runtime/, wit/app.wit, \
-         .gitignore and the [build] table from a new project, and build it again",
+         secret runs with its default and no error: delete entry.py, torpor_runtime/ and wit/, put \
+         `python = \"app:app\"` in place of `command` and `watch` under [build], and build it again",
     );
     [old, foreign, old_python].into_iter().flatten().collect()
 }
@@ -35,7 +35,7 @@ mod tests {
     #[test]
     fn a_python_runtime_that_records_no_reads_is_warned_of() {
         let [warning] = upload_warnings(b"torpor_runtime.wsgi")[..] else { panic!() };
-        assert!(warning.starts_with("this Python"));
+        assert!(warning.starts_with("this Python") && warning.contains(r#"`python = "app:app"`"#));
         assert!(upload_warnings(b"torpor_runtime.environment torpor_runtime.wsgi").is_empty());
     }
 }
