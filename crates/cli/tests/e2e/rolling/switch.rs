@@ -145,8 +145,10 @@ fn under_load(
 ) -> Vec<String> {
     static KEYS: AtomicU64 = AtomicU64::new(0);
     let ask = || Ask::new(&haproxy.plain, HOST, "/sleep/20");
+    // HAProxy's word for a connection that closed, which a direct client gets as an error.
+    let is_cut = |it: &Answer| it.status == 502 && it.header("torpor-outcome").is_none();
     let once = |ask: Ask| match (Instant::now(), round.time(|| ask.once())) {
-        (_, Ok(answer)) if complaint(&answer).is_none() => None,
+        (_, Ok(answer)) if !is_cut(&answer) && complaint(&answer).is_none() => None,
         (began, other) => Some(format!("after {:?}: {other:?}", began.elapsed())),
     };
     // Each makes its calls on one connection, for as long as that lasts.
