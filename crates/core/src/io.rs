@@ -281,7 +281,11 @@ impl Io {
 
     /// Whether the clock has missed no pause before `time`. Until that is known, `waiter` is tried again.
     pub fn is_checked(&mut self, time: Instant, waiter: Waiter) -> bool {
-        let is_checked = self.peers.clock.check(time);
+        use Waiter::{HostCall, Name, Reads, Replay, Result, Rpc, Stream};
+        let is_checked = match waiter {
+            HostCall(_) | Rpc(_) | Reads(_) => self.peers.clock.check(time),
+            Result(_) | Replay(_) | Stream(_) | Name(_) => self.peers.clock.check_route(time),
+        };
         self.waiters.extend((!is_checked).then_some(waiter));
         is_checked
     }

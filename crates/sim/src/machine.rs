@@ -394,6 +394,7 @@ impl World {
         let is_alone = self.map.shards.iter().all(|shard| shard.replicas == [node]);
         if is_alone {
             self.note_lone_pause();
+            self.observer.abandoned.lone_pauses.insert(node, Instant::NEVER);
             self.pause_stream_leases(node, span);
         }
         self.record_fault(node, FaultKind::Frozen, !is_alone);

@@ -387,6 +387,7 @@ impl Node {
     fn tick(&mut self) {
         self.disowned.clear();
         let stalled = self.writes.tick() || self.recovery.is_shut_out;
+        self.io.peers.clock.tick(self.io.now);
         self.retry_waiters(|_| true);
         self.tick_map();
         self.tick_recovery();

@@ -26,6 +26,8 @@ pub struct Abandoned {
     pub(super) cancelled: BTreeSet<(NodeId, ActivationId)>,
     /// When each node, or one of its cell hosts, last thawed.
     pub thaws: BTreeMap<NodeId, Instant>,
+    /// The history has no stopped clock for a node with every replica. This is when each first heard a peer after its last pause.
+    pub lone_pauses: BTreeMap<NodeId, Instant>,
 }
 
 impl Abandoned {
@@ -46,12 +48,14 @@ impl World {
         if self.process(holder).is_cancelling(run) && scenarios::calls(self).any(is_replayed) {
             return true;
         }
-        // The history has no stopped clock for a node with every replica. But a new member's clock has run on.
+        let Abandoned { calls, cancelled, thaws, lone_pauses } = &self.observer.abandoned;
         let is_forwarded = |it: &Call| it.id == call && it.entry != node_index(holder);
-        if self.may_be_unaware(holder) && scenarios::calls(self).any(is_forwarded) {
+        if lone_pauses.get(&holder).is_some_and(|told| self.now - *told <= REACTION)
+            && self.may_be_unaware(holder)
+            && scenarios::calls(self).any(is_forwarded)
+        {
             return true;
         }
-        let Abandoned { calls, cancelled, thaws } = &self.observer.abandoned;
         let thawed = thaws.get(&holder).copied().unwrap_or_default();
         if cancelled.contains(&(holder, run)) && self.now <= thawed + REACTION {
             return true;

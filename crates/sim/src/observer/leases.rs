@@ -100,6 +100,12 @@ impl World {
             *own = (*own).max(*told);
         }
         heard[node_index(node) as usize] = now;
+        let sent = told.and_then(|it| it.0.iter().max().copied());
+        if let Some(first) = self.observer.abandoned.lone_pauses.get_mut(&node)
+            && sent >= self.machines[node].pauses.last().map(|it| it.end)
+        {
+            *first = now.min(*first);
+        }
 
         self.prolong_streams(node);
         let mut offers = self.observer.offers.remove(&node).unwrap_or_default();

@@ -339,7 +339,7 @@ fn pin(
     // brings the answer anyway.
     let has_data = !revision.capabilities.key_value_stores.is_empty();
     if accepted.id.entry == io.config.node && accepted.call.key.is_none() && !has_data {
-        io.peers.clock.check(accepted.arrival.received);
+        io.peers.clock.check_route(accepted.arrival.received);
     }
     let Some(component) = route.map(|route| own_listing.unwrap_or(route.component)) else {
         let problem = Code::ServiceNotFound.because(format!("no route of {service} has this path"));

@@ -11,6 +11,8 @@
 //!   has for a whole lease, every lease here has ended, and any peer will do.
 //! - But a stranger that has merely been quiet can hide only a sixteenth of that time. It is told leases
 //!   that are so much shorter, and no check is needed unless that takes half of what is left.
+//! - A node with every replica needs no check of a route, as no change is acknowledged without it. But another
+//!   member can report a call's failure without it. So effects and reads need one while it shares a lease with any.
 //!
 //! It assumes that two machines' clocks do not stop together. A pause that is shorter than the way to a
 //! peer, plus a twentieth of the time since that last heard this node, passes for drift.
@@ -45,6 +47,8 @@ pub(crate) struct Clock {
     /// It needs no check, as its operator says so or nobody can acknowledge anything without this node.
     is_trusted: bool,
     is_alone: bool,
+    /// The last end of the call leases that it has from other nodes, and of the subleases that it has given them.
+    shares_lease_until: Option<Instant>,
     planted: Planted,
     /// By how much it is ahead of the machine's.
     leapt: Duration,
@@ -118,8 +122,21 @@ impl Clock {
         Clock { is_trusted: config.trust_clock, planted: config.planted, ..Clock::default() }
     }
 
-    fn needs_no_check(&self) -> bool {
+    fn is_sure_of_routes(&self) -> bool {
         self.is_trusted || self.is_alone
+    }
+
+    fn needs_no_check(&self) -> bool {
+        self.is_trusted || (self.is_alone && self.shares_lease_until.is_none())
+    }
+
+    /// Another node will take a lease for ended once this clock should read `until`.
+    pub fn share_lease(&mut self, until: Instant) {
+        self.shares_lease_until = self.shares_lease_until.max(Some(until));
+    }
+
+    pub fn tick(&mut self, now: Instant) {
+        self.shares_lease_until.take_if(|until| *until <= now);
     }
 
     /// What this clock reads when the machine's reads `time`.
@@ -137,9 +154,14 @@ impl Clock {
         self.needs_no_check() || time <= self.checked
     }
 
+    /// The same for what rests only on a route, such as a result.
+    pub fn check_route(&mut self, time: Instant) -> bool {
+        self.is_sure_of_routes() || self.check(time)
+    }
+
     /// Whether a lease that was `asked` for then can follow the last one without an unseen gap.
     pub fn may_renew(&self, asked: Instant) -> bool {
-        self.needs_no_check() || asked <= self.watched || self.planted.has(Bug::RenewUnwatched)
+        self.is_sure_of_routes() || asked <= self.watched || self.planted.has(Bug::RenewUnwatched)
     }
 
     /// Whether a lease that was relied on at `time`, and that `ends` then, may really have ended before.
@@ -317,7 +339,7 @@ impl Peers {
     /// Whether a check is likely to be answered.
     pub fn has_witness(&self, now: Instant) -> bool {
         let mut peers = self.clock.witness.iter().chain(&self.in_touch);
-        self.clock.needs_no_check()
+        self.clock.is_sure_of_routes()
             || peers.any(|it| {
                 self.is_responsive(*it, now)
                     && self.is_present(*it, now)

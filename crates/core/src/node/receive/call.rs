@@ -16,13 +16,19 @@ use crate::event::RequestId;
 use crate::io::Io;
 use crate::node::Node;
 use crate::schedule::{self, Firings};
-use crate::wire::CallMessage;
+use crate::wire::{CallMessage, CallTiming};
 
 impl Node {
     pub(super) fn receive_call(&mut self, from: NodeId, message: CallMessage) {
         let io = &mut self.io;
         let incarnation = io.peers.incarnation(from).expect("it was just heard");
         let call_id = |request| CallId { entry: from, incarnation, request };
+        if let CallMessage::Dispatch { timing: CallTiming { call_lease: until, .. }, .. }
+        | CallMessage::CallLease { until, .. } = message
+            && from != io.config.node
+        {
+            io.peers.clock.share_lease(until);
+        }
         match message {
             CallMessage::Dispatch { id, mut call, timing } => {
                 let has_room = from == io.config.node

@@ -124,6 +124,7 @@ impl Sublessor {
         let until = lease_ends.min(io.now + SUBLEASE);
         if let Some(ends) = self.extend(&service, epoch, until) {
             ends.starts = ends.starts.max(until);
+            io.peers.clock.share_lease(until);
             send_grant(&service, epoch, known, record, until, io);
         }
     }
@@ -138,6 +139,7 @@ impl Sublessor {
     ) {
         let until = lease_ends.min(io.now + SUBLEASE);
         if self.extend(service, epoch, until).is_some() {
+            io.peers.clock.share_lease(until);
             let until = io.peers.translate(epoch.node, until, io.now);
             epoch.tell(service, SubleaseMessage::Prolong { until }, io);
         }
@@ -210,12 +212,14 @@ impl Sublessor {
         self.outwait(group, index - 1, |service| service.tenant == *tenant);
     }
 
-    pub fn let_linger(&mut self, node: NodeId, group: GroupId, io: &Io) {
+    pub fn let_linger(&mut self, node: NodeId, group: GroupId, io: &mut Io) {
         let is_replica = io.config.map.replicas(group).contains(&node);
         if let Some(incarnation) = io.peers.incarnation(node).filter(|_| !is_replica) {
             // No sublease has that number, so only time ends it.
             let epoch = SubleaseEpoch { node, incarnation, number: u64::MAX };
-            self.lingering.insert((group, epoch), io.now + max_elapsed(LEASE));
+            let until = io.now + max_elapsed(LEASE);
+            self.lingering.insert((group, epoch), until);
+            io.peers.clock.share_lease(until);
         }
     }
 
