@@ -913,6 +913,23 @@ paths:
           description: They count as storage no more
           content: {application/json: {schema: {$ref: "#/components/schemas/Prune"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/tenants/{tenant}/services/{service}/restore:
+    parameters:
+      - $ref: "#/components/parameters/tenant"
+      - $ref: "#/components/parameters/service"
+    post:
+      operationId: restoreService
+      summary: Put a release in place of the whole history, keeping domains and a hold (operator only)
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Restore"}}}
+      responses:
+        "201":
+          description: Every call that starts from now on runs this generation or a newer one
+          content: {application/json: {schema: {$ref: "#/components/schemas/Acknowledgment"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/tenants/{tenant}/services/{service}/schedules:
     parameters:
       - $ref: "#/components/parameters/tenant"
@@ -1763,6 +1780,17 @@ components:
         websockets: {type: boolean}
         canary: {type: integer, minimum: 1, maximum: 100}
       oneOf: [{required: [component]}, {required: [routes]}]
+    Restore:
+      description: One step of `torpor tenant restore`. Its revisions inherit no secrets.
+      type: object
+      additionalProperties: false
+      required: [stable]
+      properties:
+        stable: {$ref: "#/components/schemas/Deploy"}
+        canary: {$ref: "#/components/schemas/Deploy"}
+        erase: {type: boolean, description: Erase the service's data and jobs too}
+        hold: {type: boolean, description: Put the service on hold}
+        former_secrets: {type: object, description: Fingerprints from a backup}
     Prune:
       type: object
       additionalProperties: false

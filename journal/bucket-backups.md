@@ -86,7 +86,6 @@ Sixteen backups ran beside kills, freezes and growth from three shards to seven.
 
 ## What is left
 
-- A `tenant restore --replace` that is killed loses a hold or a domain that is newer than the backup. For a suspended tenant or a soft-deleted service, the command advises running it again, which cannot help.
 - The walk reads four shards at a time in one process. More processes, or shards that send their own pages, would make its time fall with the cluster's size too.
 - Nothing paces the rows. Spreading a backup over its interval should lower its cost to callers' p99.
 - A node whose shard is a part of one in the backup reads all rows of that one, though only its own code. From three shards to twelve, each node read four times the rows that it kept.

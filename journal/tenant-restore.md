@@ -12,7 +12,7 @@ They were compared by argument, and the chosen one was then tested on real proce
 |---|---|
 | A command in the log that writes a backup's rows | It would keep history, jobs and outcomes. But each row has totals, expiry rows, log indexes and times of another group's clock, so every kind of row would need a rule for that, for good. It would also pass no quota and no fence. |
 | A spare cluster with schedules off, and a copy from there | Needs room for all tenants, to get one |
-| **Read the rows in the command, and send uploads, deploys and writes** | Built. Nothing is added to the log, so every promise holds as for any client. Secrets are opened and sealed again, which another name needs anyway. Code is compiled by the cluster, so no native code of the backup runs. |
+| **Read the rows in the command, and send uploads, deploys and writes** | Built. No row comes from outside, so every promise holds as for any client. Secrets are opened and sealed again, which another name needs anyway. Code is compiled by the cluster, so no native code of the backup runs. |
 
 The price is that history, jobs and outcomes stay behind, and that it goes at the pace of one client.
 
@@ -27,7 +27,18 @@ A write needs a generation that has its store, and that generation would serve a
 | An empty site as the first generation | Its 404 is a success, which a key would record |
 | **The real revision, with one route that has a random prefix, and no schedules or jobs** | Built. Calls are refused. It has the same image as the final generation, and its prefix marks a restore that was broken off. |
 
-A prune then drops that generation, or a rollback would go to it.
+## A command that is killed
+
+At first `--replace` purged the service, and then deployed it, added its domains and put it on hold again. In between only the command knew those, so a kill lost them.
+A held service also ran for a moment, a kill could leave it without its canary, and a suspended tenant lost its data to a purge that no deploy could follow.
+
+| Option | Verdict |
+|---|---|
+| Note the domains and the hold in a local file | Lost with the operator's machine, and a held service still runs for a moment |
+| Note them in a generation before the purge | A hold refuses that deploy |
+| **One change that does a whole step** | Built, as `POST S/restore`. It puts a release in place of the whole history, may erase the data, and passes a hold, which it keeps. The service is never deleted, so its domains stay, and nothing waits for their retirement. |
+
+`a_replacement_that_is_killed_after_any_change_keeps_a_hold_and_a_domain` kills the command after each of its changes in turn.
 
 ## What was wrong at first
 

@@ -19,6 +19,8 @@ pub const HEADERS_MAX: usize = 1024;
 pub const KEY_BYTES_MAX: usize = 255;
 /// The JSON of one change, which bounds a revision.
 pub const CHANGE_BYTES_MAX: usize = 64 * KIB;
+/// Two revisions with all their secrets, and the fingerprints of former ones.
+pub const RESTORE_BYTES_MAX: usize = 12 * CHANGE_BYTES_MAX;
 /// A client's call has depth 0, and a call from its guest to another service has depth 1.
 pub const CALL_DEPTH_MAX: u32 = 8;
 pub const ROUTES_MAX: usize = 32;

@@ -47,6 +47,11 @@ pub(super) fn describe(change: &Change) -> (AuditAction, String) {
     match change {
         Change::Deploy { percent: 100, .. } => (AuditAction::Deploy, String::new()),
         Change::Deploy { percent, .. } => (AuditAction::Deploy, format!("canary at {percent}%")),
+        Change::Restore(it) => {
+            let erased = if it.erases { ", in place of its data" } else { "" };
+            let held = if it.holds { ", on hold" } else { "" };
+            (AuditAction::Deploy, format!("from a backup{erased}{held}"))
+        }
         Change::Rollout { percent } => (AuditAction::Rollout, format!("to {percent}%")),
         Change::Rollback { to } => (AuditAction::Rollback, format!("to {to}")),
         Change::RollbackWithSecrets { to } => {

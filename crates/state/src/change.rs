@@ -88,7 +88,9 @@ impl ChangeCommand {
             Change::Delete | Change::Purge if rules != Rules::V0_1 => {
                 key_value::erase(rows, clock, service, generation, rules)?
             }
-            Change::Deploy { .. } if key_value::is_kept(rows, service)? => {
+            _ if self.erases()
+                || (self.change.is_deploy() && key_value::is_kept(rows, service)?) =>
+            {
                 key_value::erase(rows, clock, service, generation, rules)?
             }
             _ => {}
@@ -97,8 +99,11 @@ impl ChangeCommand {
             Retirement { service: service.clone(), generation }.begin(rows)?;
         }
         let stored = StoredGeneration { record: record.clone(), index };
-        let dropped =
-            catalog::store(rows, clock, (service, stored), self.history_generations, rules)?;
+        let kept = self.change.restoration().map_or(self.history_generations, |_| 1);
+        let dropped = catalog::store(rows, clock, (service, stored), kept, rules)?;
+        if let Some(it) = self.change.restoration() {
+            secrets::add_former(rows, service, &it.former_secrets)?;
+        }
         code::changed(rows, service, &record, &dropped, clock.now)?;
         if rules == Rules::Current {
             storage::charge_schedules(rows, service, &record)?;
@@ -141,6 +146,10 @@ impl ChangeCommand {
         Ok(Some(ShardResponse::Changed { generation: made, replayed: true, missing_secrets }))
     }
 
+    fn erases(&self) -> bool {
+        self.change.restoration().is_some_and(|it| it.erases)
+    }
+
     fn digest(&self) -> Digest {
         Digest::of(&rows::encode(&self.change))
     }
@@ -168,11 +177,14 @@ impl ChangeCommand {
         let current = catalog::current(rows, &self.service)?;
         let exists = current.is_some_and(|current| current.release.is_some());
         let services = u64::from(next.release.is_some() && !exists);
-        let is_deploy = matches!(self.change, Change::Deploy { .. });
+        let is_deploy = self.change.is_deploy();
         let mut storage_bytes = if is_deploy { self.bytes_stored(&next) } else { 0 };
         if is_deploy && rules == Rules::Current {
             storage_bytes += storage::schedules_growth(rows, &self.service, &next)?;
-        } else if is_deploy && key_value::is_kept(rows, &self.service)? {
+        }
+        if self.erases()
+            || (is_deploy && rules != Rules::Current && key_value::is_kept(rows, &self.service)?)
+        {
             storage_bytes =
                 storage_bytes.saturating_sub(key_value::stored_bytes(rows, &self.service)?);
         }
@@ -206,7 +218,8 @@ impl ChangeCommand {
     fn bytes_stored(&self, made: &GenerationRecord) -> u64 {
         let keys =
             generation_key(&self.service, made.generation).0.len() + self.receipt_key().0.len();
-        (keys + crate::size_of(made) + RECEIPT_BYTES_MAX) as u64 + 2 * ROW_OVERHEAD_BYTES
+        let former = self.change.restoration().map_or(0, |it| it.former_secrets.bytes());
+        (keys + crate::size_of(made) + former + RECEIPT_BYTES_MAX) as u64 + 2 * ROW_OVERHEAD_BYTES
     }
 
     /// The recipe of an image that it lacks.
@@ -256,7 +269,8 @@ impl ChangeCommand {
             return Err(refusal.into());
         }
         let current = catalog::current(rows, service)?;
-        if !(gives_up && self.author.is_none()) {
+        let restoration = self.change.restoration();
+        if !((gives_up || restoration.is_some()) && self.author.is_none()) {
             current.as_ref().and_then(|it| it.cause.refusal(service)).map_or(Ok(()), Err)?;
         }
         let number = current.as_ref().map_or(Generation(0), |current| current.generation);
@@ -268,10 +282,14 @@ impl ChangeCommand {
             let detail = format_args!("{service} is at generation {number}, not {expected}");
             return Err(Code::GenerationMismatch.because(detail).into());
         }
-        if current.is_none() && !matches!(self.change, Change::Deploy { .. }) {
+        if current.is_none() && !self.change.is_deploy() {
             return Err(super::not_found(service).into());
         }
-        let (cause, mut release) = self.next_release(rows, live, rules, planted)?;
+        let (mut cause, mut release) = self.next_release(rows, live, rules, planted)?;
+        let is_held = current.as_ref().is_some_and(|it| it.cause == Cause::Hold);
+        if restoration.is_some_and(|it| it.holds || is_held) {
+            cause = Cause::Hold;
+        }
         if live.is_none()
             && release.is_some()
             && current.is_some()
@@ -280,7 +298,7 @@ impl ChangeCommand {
         {
             return Err(Retirement::refusal(service).into());
         }
-        if cause == Cause::Deploy && rules == Rules::Current {
+        if self.change.is_deploy() && !self.erases() && rules == Rules::Current {
             key_value::protect(rows, service, "a deploy")?;
         }
         if let Some(release) = &mut release {
@@ -301,6 +319,9 @@ impl ChangeCommand {
         } else {
             standing.last_given(rows, &service.tenant)?
         };
+        // Nobody looks for the former secrets of a service that still has its first generation.
+        let has_past = restoration.is_some_and(|it| !it.former_secrets.is_empty());
+        let floor = floor.max(Generation(has_past.into()));
         let generation = number.max(Resumed::load(rows)?.generation).max(floor).next();
         let created_unix_ms = self.unix_ms;
         Ok(GenerationRecord { generation, cause, created_unix_ms, release })
@@ -319,6 +340,10 @@ impl ChangeCommand {
             Change::Deploy { revision, percent } => {
                 self.check_code(rows, revision)?;
                 (Cause::Deploy, weigh(existing, &secrets::inherit(revision, live)?, *percent)?)
+            }
+            Change::Restore(it) => {
+                it.release.revisions().try_for_each(|revision| self.check_code(rows, revision))?;
+                (Cause::Deploy, it.release.clone())
             }
             Change::Rollout { percent } => {
                 let live = existing?;

@@ -252,6 +252,7 @@ impl Command {
 fn describe_change(ChangeCommand { service, change, .. }: &ChangeCommand) -> Description<'_> {
     let (growth, reporter, work) = match change {
         Change::Deploy { .. } => (Growth::Admitted, Reporter::Sender, Work::Much),
+        Change::Restore(_) => (Growth::Admitted, Reporter::Sender, Work::History),
         Change::Delete | Change::Purge | Change::Hold { .. } => {
             (Growth::Admitted, Reporter::Leader, Work::Much)
         }

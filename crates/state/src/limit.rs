@@ -113,7 +113,9 @@ impl Limit {
             }
             Command::Change(change) | Command::Change0_4(change) if left < GENERATION_BYTES_MAX => {
                 match change.change {
-                    Change::Deploy { .. } => refuse_beyond(change.growth(rows, rules)?),
+                    Change::Deploy { .. } | Change::Restore(_) => {
+                        refuse_beyond(change.growth(rows, rules)?)
+                    }
                     _ if left > 0 => Held::Free,
                     _ => match is_tolerated(change, rows)? {
                         true => Held::Free,

@@ -38,6 +38,30 @@ pub(super) fn former(rows: &impl Rows, service: &ServiceId) -> Result<Fingerprin
     Ok(Key::of_service(Space::FormerSecrets, service).get(rows)?.unwrap_or_default())
 }
 
+pub(super) fn add_former(
+    rows: &mut impl RowsMut,
+    service: &ServiceId,
+    added: &Fingerprints,
+) -> Result<(), DiskError> {
+    if added.is_empty() {
+        return Ok(());
+    }
+    let mut former = former(rows, service)?;
+    former.add_all(added);
+    Key::of_service(Space::FormerSecrets, service).put(rows, &former)
+}
+
+/// The secrets of the `older` generations that `newest` does not have.
+pub(super) fn gone<'a>(
+    newest: &'a GenerationRecord,
+    older: impl Iterator<Item = &'a GenerationRecord>,
+) -> impl Iterator<Item = (&'a String, &'a Sealed)> {
+    let secrets = |record: &'a GenerationRecord| {
+        record.release.iter().flat_map(Release::revisions).flat_map(|it| &it.secrets.0)
+    };
+    older.flat_map(secrets).filter(move |it| !secrets(newest).any(|kept| kept == *it))
+}
+
 /// Keeps fingerprints of the secrets of the `dropped` generations. Those that `newest` has get theirs when it goes.
 pub(super) fn retire<'a>(
     rows: &mut impl RowsMut,
@@ -45,11 +69,7 @@ pub(super) fn retire<'a>(
     dropped: impl Iterator<Item = &'a GenerationRecord>,
     rules: Rules,
 ) -> Result<(), DiskError> {
-    let secrets = |record: &'a GenerationRecord| {
-        record.release.iter().flat_map(Release::revisions).flat_map(|it| &it.secrets.0)
-    };
-    let mut gone =
-        dropped.flat_map(secrets).filter(|it| !secrets(newest).any(|kept| kept == *it)).peekable();
+    let mut gone = gone(newest, dropped).peekable();
     if gone.peek().is_none() || rules != Rules::Current || !migration::has_begun(rows)? {
         return Ok(());
     }

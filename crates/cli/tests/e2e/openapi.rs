@@ -155,6 +155,7 @@ impl Described {
         self.ok("put S/hold", Value::Null);
         self.ok("delete S/hold", Value::Null);
         self.ok("post S/prune", json!({"keep": 5}));
+        self.ok("post S/restore", json!({"stable": {"component": digest}, "erase": true}));
         self.ok("delete S", Value::Null);
         self.ok("get S/generations", Value::Null);
     }

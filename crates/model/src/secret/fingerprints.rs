@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::{Sealed, SecretKey, binding};
 use crate::ServiceId;
@@ -23,11 +23,30 @@ const TRIES_MAX: usize = 2048;
 const ENDINGS: [&str; 3] = ["", "\n", "\r\n"];
 
 type Hash = [u8; 8];
+type Hashes = BTreeMap<Place, BTreeSet<Hash>>;
+
+/// What it takes to compute a hash again.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Place {
+    name: String,
+    bytes: usize,
+    /// The service for which the value was sealed, if that was restored under another name.
+    origin: Option<ServiceId>,
+}
+
+/// JSON has no other keys than strings.
+fn as_pairs<S: Serializer>(hashes: &Hashes, to: S) -> Result<S::Ok, S::Error> {
+    to.collect_seq(hashes)
+}
+
+fn from_pairs<'de, D: Deserializer<'de>>(from: D) -> Result<Hashes, D::Error> {
+    Vec::<(Place, _)>::deserialize(from).map(Hashes::from_iter)
+}
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fingerprints {
-    /// By the secret's name and its length.
-    hashes: BTreeMap<(String, usize), BTreeSet<Hash>>,
+    #[serde(serialize_with = "as_pairs", deserialize_with = "from_pairs")]
+    hashes: Hashes,
     /// The shortest secret that found no room.
     unlisted_bytes: Option<usize>,
 }
@@ -36,21 +55,50 @@ impl Fingerprints {
     pub fn add(&mut self, name: &str, sealed: &Sealed) {
         let Some(hash) = sealed.0.first_chunk() else { return };
         let bytes @ 1.. = sealed.0.len().saturating_sub(TAG_BYTES) else { return };
-        let place = (name.to_owned(), bytes);
-        if self.bytes() < BYTES_MAX {
-            self.hashes.entry(place).or_default().insert(*hash);
-        } else if !self.hashes.get(&place).is_some_and(|it| it.contains(hash)) {
-            self.unlisted_bytes = Some(self.unlisted_bytes.map_or(bytes, |it| it.min(bytes)));
+        self.insert(&Place { name: name.into(), bytes, origin: None }, [*hash]);
+    }
+
+    pub fn add_all(&mut self, other: &Fingerprints) {
+        other.hashes.iter().for_each(|(place, hashes)| self.insert(place, hashes.iter().copied()));
+        other.unlisted_bytes.into_iter().for_each(|bytes| self.leave_unlisted(bytes));
+    }
+
+    /// The same secrets of `service`, for a service of another name.
+    pub fn sealed_for(self, service: &ServiceId) -> Fingerprints {
+        let mut moved = Fingerprints { hashes: Hashes::new(), ..self };
+        for (mut place, hashes) in self.hashes {
+            place.origin.get_or_insert_with(|| service.clone());
+            moved.insert(&place, hashes);
+        }
+        moved
+    }
+
+    fn insert(&mut self, place: &Place, hashes: impl IntoIterator<Item = Hash>) {
+        let mut room = BYTES_MAX.saturating_sub(self.bytes());
+        for hash in hashes {
+            if self.hashes.get(place).is_some_and(|it| it.contains(&hash)) {
+                continue;
+            } else if room == 0 {
+                return self.leave_unlisted(place.bytes);
+            }
+            self.hashes.entry(place.clone()).or_default().insert(hash);
+            room = room.saturating_sub(size_of::<Hash>());
         }
     }
 
+    fn leave_unlisted(&mut self, bytes: usize) {
+        self.unlisted_bytes = Some(self.unlisted_bytes.map_or(bytes, |it| it.min(bytes)));
+    }
+
     pub fn is_empty(&self) -> bool {
-        self.hashes.is_empty()
+        *self == Fingerprints::default()
     }
 
     pub fn bytes(&self) -> usize {
-        let sizes = self.hashes.iter().map(|((name, _), hashes)| {
-            name.len() + NAME_OVERHEAD_BYTES + hashes.len() * size_of::<Hash>()
+        let sizes = self.hashes.iter().map(|(Place { name, origin, .. }, hashes)| {
+            let origin = origin.iter().flat_map(|it| [&it.tenant, &it.service]);
+            let names: usize = origin.map(|it| it.as_str().len()).chain([name.len()]).sum();
+            names + NAME_OVERHEAD_BYTES + hashes.len() * size_of::<Hash>()
         });
         sizes.sum()
     }
@@ -69,7 +117,8 @@ impl Fingerprints {
         }
         let (mut found, mut tries_left) = (Vec::new(), TRIES_MAX);
         let (mut cipher, mut value) = (None, Vec::new());
-        for ((name, bytes), hashes) in &self.hashes {
+        for (Place { name, bytes, origin }, hashes) in &self.hashes {
+            let service = origin.as_ref().unwrap_or(service);
             if !is_whole {
                 found.push(text.floor_char_boundary(text.len().saturating_sub(*bytes))..text.len());
             }

@@ -245,6 +245,7 @@ impl World {
             Change::Delete => Action::Delete,
             Change::Purge => Action::Purge,
             Change::Hold { .. } => Action::Hold,
+            Change::Restore(_) => unreachable!("no simulated client restores a service"),
         }
     }
 

@@ -5,12 +5,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use torpor_model::domain::Host;
+use torpor_model::secret::Fingerprints;
 use torpor_model::tenant::Quotas;
 use torpor_model::{GenerationRecord, Name, ServiceId};
 
 use crate::data_account::Account;
 use crate::rows::{self, DiskError, Key, Row, Rows, Space};
-use crate::{Standing, catalog, key_value};
+use crate::{Standing, catalog, key_value, secrets};
 
 /// Some rows of one shard.
 pub struct Excerpt(BTreeMap<Bytes, Bytes>);
@@ -20,6 +21,8 @@ pub struct SavedService {
     pub id: ServiceId,
     pub current: Arc<GenerationRecord>,
     pub domains: Vec<Host>,
+    /// Of all secrets that `current` no longer has.
+    pub former_secrets: Fingerprints,
     /// Begins the rows of its data.
     pub data: Bytes,
 }
@@ -89,7 +92,7 @@ impl Excerpt {
 
     /// What [`Excerpt::service`] needs.
     pub fn prefixes_of_services(services: &[ServiceId]) -> Vec<Bytes> {
-        let spaces = [Space::Generation, Space::Account];
+        let spaces = [Space::Generation, Space::Account, Space::FormerSecrets];
         in_order(services.iter().flat_map(|id| spaces.map(|space| Key::of_service(space, id))))
     }
 
@@ -99,7 +102,11 @@ impl Excerpt {
         };
         let epoch = Account::load(self, &id)?.epoch;
         let data = Key::of_service(Space::Values, &id).number(epoch.0).0.into();
-        Ok(Some(SavedService { id, current, domains: Vec::new(), data }))
+        let (mut former_secrets, history) =
+            (secrets::former(self, &id)?, catalog::history(self, &id, catalog::NEWEST).beyond(1)?);
+        secrets::gone(&current, history.iter().map(|it| &*it.record))
+            .for_each(|(name, sealed)| former_secrets.add(name, sealed));
+        Ok(Some(SavedService { id, current, domains: Vec::new(), former_secrets, data }))
     }
 
     /// What [`Excerpt::domains`] needs. A domain lies in the shard of its own name.

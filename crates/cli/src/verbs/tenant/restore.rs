@@ -1,7 +1,8 @@
-//! `torpor tenant restore`. It sends what a backup has of a tenant as ordinary uploads, deploys and writes.
+//! `torpor tenant restore`. It sends what a backup has of a tenant as uploads, changes and writes.
 //!
 //! Data needs a generation that has its store, and no guest may see half of it. So that generation's only route is one
 //! that no call takes, and it has no schedules. It also marks a service whose restore was broken off.
+//! No step deletes a service, so its domains and its hold stay wherever the command ends.
 
 use std::iter::Peekable;
 use std::num::NonZeroU32;
@@ -10,10 +11,9 @@ use std::path::PathBuf;
 use anyhow::{Context, bail};
 use http::Method;
 use serde::Serialize;
-use torpor_model::api::ChangeBody;
-use torpor_model::domain::{DomainSummary, Host};
+use torpor_model::api::{ChangeBody, RestoreBody};
 use torpor_model::key_value::{Entry, OPERATION_BYTES_MAX, OPERATION_KEYS_MAX};
-use torpor_model::tenant::{Quota, Quotas, TenantStatus};
+use torpor_model::tenant::{Quota, Quotas, TenantState, TenantStatus};
 use torpor_model::{
     Cause, Code, Digest, Generation, GenerationRecord, Name, Release, Revision, Route, ServiceId,
 };
@@ -27,6 +27,7 @@ use crate::{bare, output};
 
 /// A random number follows it.
 const FILLING_PREFIX: &str = "/torpor-restoring-";
+const RUN_AGAIN: &str = "Once that is put right, run the command again to restore the rest.";
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -63,13 +64,6 @@ struct Restored {
     values: u64,
 }
 
-/// What stays of a service that is replaced.
-#[derive(Default)]
-struct Replaced {
-    domains: Vec<Host>,
-    is_held: bool,
-}
-
 struct Restore<'a> {
     arguments: &'a Arguments,
     backup: &'a Restoring,
@@ -94,6 +88,11 @@ pub async fn run(arguments: Arguments, client: &Client, settings: &Settings) -> 
              give the tenant that is to get the data with --as, which may be {name}"
         )));
     }
+    if present.as_ref().is_some_and(|it| it.state == TenantState::Suspended) {
+        bail!(
+            "{target} is suspended, and takes no deploy: `torpor tenant resume {target}` comes first"
+        );
+    }
     let restore = Restore { arguments: &arguments, backup: &backup, client, target };
     saved.shards.iter().try_for_each(|shard| restore.check(shard))?;
 
@@ -104,18 +103,32 @@ pub async fn run(arguments: Arguments, client: &Client, settings: &Settings) -> 
     let sets_quotas = present.is_none_or(|it| service.is_none() && it.quotas.iter().all(is_saved));
     if sets_quotas {
         restore.set_quotas(&saved.quotas, limits_calls_or_values).await?;
+        exit::took_partial_effect(RUN_AGAIN);
     }
-    let mut restored = Vec::new();
+    let (mut restored, mut deleted) = (Vec::new(), Vec::new());
     for shard in &saved.shards {
         let mut values = shard.values().peekable();
         for (place, service) in shard.services.iter().enumerate() {
             let own = Values { all: &mut values, place };
-            let done = restore.service(shard, service, own).await;
-            restored.push(done.with_context(|| format!("{} is not restored", service.id.service))?);
+            let name = &service.id.service;
+            match restore.service(shard, service, own).await {
+                Err(error) if exit::is(&error, Code::Conflict) => deleted.push((name, error)),
+                done => restored.push(done.with_context(|| format!("{name} is not restored"))?),
+            }
         }
     }
     if sets_quotas {
         restore.set_quotas(&saved.quotas, |_| true).await?;
+    }
+    if let Some((_, cause)) = deleted.first() {
+        let names = Vec::from_iter(deleted.iter().map(|it| it.0.as_str())).join(", ");
+        let advice =
+            "To erase the data of a deleted service, give it with --service and --replace.";
+        let message = format!("{names}: not restored, since {cause:#}\n{advice}");
+        if sets_quotas || restored.iter().any(|it| it.generation.is_some()) {
+            exit::took_partial_effect("All else is done.");
+        }
+        bail!(Exit::Conflict.because(message));
     }
     restored.sort_by(|one, other| one.service.cmp(&other.service));
     let rows = restored.iter().map(|it| match it.generation {
@@ -215,54 +228,6 @@ impl Restore<'_> {
         Ok(())
     }
 
-    /// Somebody else's change makes it fail, unless the service is `at` that generation.
-    async fn deploy(
-        &self,
-        (id, saved): (&ServiceId, &SavedService),
-        (revision, canary): (&Revision, Option<u8>),
-        at: Generation,
-    ) -> anyhow::Result<Generation> {
-        let secrets = self.backup.secrets(&saved.id, revision)?.filter(|it| !it.0.is_empty());
-        let body =
-            bare::deploy_of(revision.clone(), ChangeBody { secrets, canary, ..<_>::default() });
-        Ok(self.client.change(id, &body, Some(at)).await?.generation)
-    }
-
-    /// Makes room for the service. None if the one that exists is to stay.
-    async fn make_room(
-        &self,
-        id: &ServiceId,
-        shard: &SavedShard<'_>,
-        stable: &Revision,
-    ) -> anyhow::Result<Option<Replaced>> {
-        let (client, replaces) = (self.client, self.arguments.replace);
-        let live = client.live(id, None).await?;
-        let is_filling =
-            |it: &Release| it.stable.routes.iter().all(|it| it.prefix.starts_with(FILLING_PREFIX));
-        if live.as_ref().is_some_and(|(_, it)| !replaces && !is_filling(it)) {
-            if self.arguments.service.is_some() {
-                let advice = "--replace erases its data and history, and --as NAME leaves it alone";
-                bail!(Exit::Conflict.because(format_args!("{id} exists: {advice}")));
-            }
-            return Ok(None);
-        }
-        self.upload(id, shard, stable).await?;
-        let mut replaced = Replaced::default();
-        if live.is_some() {
-            replaced.is_held =
-                client.get::<GenerationRecord>(service_path(id)).await?.cause == Cause::Hold;
-            let listed: Vec<DomainSummary> = client.list(service_path(id) + "/domains").await?;
-            replaced.domains.extend(listed.into_iter().map(|it| it.host));
-        }
-        if live.is_some() || replaces {
-            match client.delete(id, true, live.map(|it| it.0)).await {
-                Err(error) if !exit::is(&error, Code::ServiceNotFound) => return Err(error),
-                _ => {}
-            }
-        }
-        Ok(Some(replaced))
-    }
-
     async fn service(
         &self,
         shard: &SavedShard<'_>,
@@ -270,43 +235,83 @@ impl Restore<'_> {
         values: Values<'_, impl Iterator<Item = anyhow::Result<(usize, SavedValue)>>>,
     ) -> anyhow::Result<Restored> {
         let id = &ServiceId { tenant: self.target.clone(), service: saved.id.service.clone() };
-        let Some(replaced) = self.make_room(id, shard, &release(saved).stable).await? else {
+        let (live, replaces) = (self.client.live(id, None).await?, self.arguments.replace);
+        let is_filling =
+            |it: &Release| it.stable.routes.iter().all(|it| it.prefix.starts_with(FILLING_PREFIX));
+        if live.as_ref().is_some_and(|(_, it)| !replaces && !is_filling(it)) {
+            if self.arguments.service.is_some() {
+                let advice = "--replace erases its data and history, and --as NAME leaves it alone";
+                bail!(Exit::Conflict.because(format_args!("{id} exists: {advice}")));
+            }
             return Ok(Restored { service: id.service.clone(), generation: None, values: 0 });
-        };
-        let is_held = replaced.is_held;
-        exit::took_partial_effect(format_args!(
-            "Run the command again, which goes on with this service.{}",
-            if is_held { " It was on hold: see that it is afterwards." } else { "" }
-        ));
-        let filled = self.fill((id, saved), shard, replaced, values).await;
-        // The purge has ended the hold, and the next run knows only of one that it finds.
-        if filled.is_err() && is_held {
-            _ = self.client.hold(id, true).await;
         }
-        filled
+        let (erases, at) = (replaces || live.is_some(), live.map_or(Generation(0), |it| it.0));
+        let steps = Steps { restore: self, shard, id, saved, at, erases, has_begun: false };
+        steps.fill(values).await
+    }
+}
+
+/// The generations that restore one service. The first erases what it had, and the last is whole at once.
+struct Steps<'a> {
+    restore: &'a Restore<'a>,
+    shard: &'a SavedShard<'a>,
+    id: &'a ServiceId,
+    saved: &'a SavedService,
+    /// Somebody else's change makes the next step fail.
+    at: Generation,
+    erases: bool,
+    has_begun: bool,
+}
+
+impl Steps<'_> {
+    async fn step(&mut self, release: &Release) -> anyhow::Result<()> {
+        let (Restore { backup, client, .. }, saved) = (self.restore, self.saved);
+        let mut former = saved.former_secrets.clone();
+        let mut deploy = |revision: &Revision, canary| {
+            let secrets = backup.secrets(&saved.id, revision)?;
+            let left_out = revision.secrets.0.iter().filter(|_| secrets.is_none());
+            left_out.for_each(|(name, sealed)| former.add(name, sealed));
+            let secrets = secrets.filter(|it| !it.0.is_empty());
+            let change = ChangeBody { secrets, canary, ..<_>::default() };
+            anyhow::Ok(bare::deploy_of(revision.clone(), change))
+        };
+        let stable = deploy(&release.stable, None)?;
+        let canary = release.canary.as_ref().map(|it| deploy(&it.revision, Some(it.percent)));
+        let body = RestoreBody {
+            stable,
+            canary: canary.transpose()?,
+            erase: self.erases && !self.has_begun,
+            hold: saved.current.cause == Cause::Hold,
+            former_secrets: if *self.id == saved.id {
+                former
+            } else {
+                former.sealed_for(&saved.id)
+            },
+        };
+        self.at = client.restore(self.id, &body, self.at).await?.generation;
+        self.has_begun = true;
+        exit::took_partial_effect(RUN_AGAIN);
+        Ok(())
     }
 
     async fn fill(
-        &self,
-        (id, saved): (&ServiceId, &SavedService),
-        shard: &SavedShard<'_>,
-        Replaced { mut domains, is_held }: Replaced,
+        mut self,
         mut values: Values<'_, impl Iterator<Item = anyhow::Result<(usize, SavedValue)>>>,
     ) -> anyhow::Result<Restored> {
-        let (client, Release { stable, canary }) = (self.client, release(saved));
-        let mut restored = Restored { service: id.service.clone(), generation: None, values: 0 };
-        let others = saved.domains.iter().filter(|it| *id == saved.id && !domains.contains(it));
-        domains.extend(others.cloned().collect::<Vec<_>>());
-
+        let Steps { restore, shard, id, saved, .. } = self;
+        let (client, whole) = (restore.client, release(saved));
+        for revision in whole.revisions() {
+            restore.upload(id, shard, revision).await?;
+        }
         let prefix = format!("{FILLING_PREFIX}{:032x}", rand::random::<u128>());
-        let routes = vec![Route { prefix, ..stable.routes[0].clone() }];
-        let mut filling = Revision { routes, schedules: Vec::new(), jobs: None, ..stable.clone() };
-        let mut at = Generation(0);
-        // First, as only this run knows those that the service had.
-        for host in &domains {
-            if at == Generation(0) {
-                at = self.deploy((id, saved), (&filling, None), at).await?;
-            }
+        let routes = vec![Route { prefix, ..whole.stable.routes[0].clone() }];
+        let stable = Revision { routes, schedules: Vec::new(), jobs: None, ..whole.stable.clone() };
+        let mut filling = Release { stable, canary: None };
+        let domains = if *id == saved.id { &saved.domains[..] } else { &[] };
+        if self.erases || !domains.is_empty() {
+            self.step(&filling).await?;
+        }
+        for host in domains {
             match client.change_domain(Method::PUT, id, host).await {
                 Err(error) if exit::is(&error, Code::Conflict) => {
                     output::progress(format_args!(
@@ -316,35 +321,27 @@ impl Restore<'_> {
                 added => added?,
             }
         }
+        let mut restored = Restored { service: id.service.clone(), generation: None, values: 0 };
         while let Some((store, entries)) = values.next_batch()? {
-            let stores = &mut filling.capabilities.key_value_stores;
+            let stores = &mut filling.stable.capabilities.key_value_stores;
             // An earlier generation may have had further stores.
             let is_new = !stores.contains(&store);
             stores.extend(is_new.then(|| store.clone()));
-            if is_new || at == Generation(0) {
-                at = self.deploy((id, saved), (&filling, None), at).await?;
+            if is_new || !self.has_begun {
+                self.step(&filling).await?;
             }
             client
                 .set_entries(&format!("{}/stores/{}", service_path(id), escape(&store)), &entries)
                 .await?;
             restored.values += entries.len() as u64;
         }
-        at = self.deploy((id, saved), (stable, None), at).await?;
-        exit::took_partial_effect(format_args!(
-            "Run the command again. If {0} lacks its canary or its hold, add --service {0} --replace.",
-            id.service
-        ));
-        // Otherwise a rollback would go to the generation that takes no call.
+        self.step(whole).await?;
+        // The code that it had counts as storage until then.
         client.prune(id, NonZeroU32::MIN).await?;
-        if let Some(canary) = canary {
-            self.upload(id, shard, &canary.revision).await?;
-            at = self.deploy((id, saved), (&canary.revision, Some(canary.percent)), at).await?;
+        if client.get::<GenerationRecord>(service_path(id)).await?.cause == Cause::Hold {
+            output::progress(format_args!("{id} is on hold."));
         }
-        if is_held || saved.current.cause == Cause::Hold {
-            at = client.hold(id, true).await?.generation;
-            output::progress(format_args!("{id} was on hold, and is again."));
-        }
-        output::progress(format_args!("  {id} is at generation {at}"));
-        Ok(Restored { generation: Some(at), ..restored })
+        output::progress(format_args!("  {id} is at generation {}", self.at));
+        Ok(Restored { generation: Some(self.at), ..restored })
     }
 }

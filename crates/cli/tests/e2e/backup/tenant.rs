@@ -1,9 +1,16 @@
 //! `torpor tenant restore`.
 
+use std::io::Read;
+use std::net::TcpListener;
+use std::process::Stdio;
+use std::sync::mpsc;
+
 use serde_json::{Value, json};
 
 use super::*;
-use crate::harness::{Ask, Ran, S3};
+use crate::harness::process::{Owned, Signal};
+use crate::harness::{Ask, Ran, S3, raw, wait_for};
+use crate::late_orders::read_request;
 
 fn restore(cluster: &Cluster, flags: &[&str]) -> Ran {
     cluster.cli(&[&["tenant", "restore", "saved", "default", "--json"], flags].concat())
@@ -174,4 +181,112 @@ fn a_replacement_that_fails_and_is_run_again_keeps_a_hold() {
     cluster.cli(&["tenant", "quota", "--key-value", "none"]).ok();
     assert_eq!(restore(&cluster, &["--service", "app"]).json()["services"][0]["values"], 1);
     cluster.call(0, "app", "/").send().problem(403, "tenant_suspended");
+}
+
+/// Replaces `app` through a proxy, and kills the command once the node has answered so many of its changes.
+/// Returns whether it had not ended by then.
+fn is_killed_after(cluster: &Cluster, changes: usize) -> bool {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let (node, (stopped, has_stopped)) =
+        (cluster.file.nodes[0].control.clone(), mpsc::sync_channel(1));
+    std::thread::spawn(move || {
+        let mut left = changes;
+        for client in listener.incoming() {
+            let (mut client, mut node) = (client.unwrap(), raw::connect(&node));
+            let request = read_request(&client);
+            let line = request.iter().position(|it| *it == b'\n').unwrap() + 1;
+            raw::send(
+                &mut node,
+                &[&request[..line], b"connection: close\r\n", &request[line..]].concat(),
+            );
+            let mut answer = Vec::new();
+            node.read_to_end(&mut answer).unwrap();
+            left -= usize::from(!request.starts_with(b"GET"));
+            if left == 0 {
+                return stopped.send(client).unwrap();
+            }
+            raw::send(&mut client, &answer);
+        }
+    });
+    let mut command =
+        cluster.command(&["tenant", "restore", "saved", "default", "--service", "app"]);
+    command.args(["--replace", "--server", &address]).env("TORPOR_TOKEN", &cluster.file.token);
+    let mut command = Owned::spawn(command.stdout(Stdio::null()).stderr(Stdio::null()));
+    wait_for("the last change", || match has_stopped.try_recv() {
+        Ok(_unanswered) => Some(!command.stop(Signal::KILL).success()),
+        Err(_) => command.ended().inspect(|it| assert!(it.success())).map(|_| false),
+    })
+}
+
+#[test]
+fn a_replacement_that_is_killed_after_any_change_keeps_a_hold_and_a_domain() {
+    let cluster = Cluster::start(1);
+    cluster.deploy("app", CAPABLE, STORES);
+    guest(&cluster, 0, "app", "kv default set k\nsaved");
+    cluster.change(&["deploy", "--canary", "10"]);
+    let saved = release(&cluster, "default", "app");
+    cluster.cli(&["cluster", "backup", "saved"]).ok();
+    cluster.cli(&["domain", "add", "app", "later.example.test"]).ok();
+    let is_held = || visit(&cluster, "later.example.test", "/").problem(403, "tenant_suspended");
+    for changes in 1.. {
+        cluster.cli(&["kv", "put", "app", "wrong", "--value=write"]).ok();
+        cluster.change(&["rollout", "app", "0"]);
+        cluster.cli(&["hold", "app"]).ok();
+        let is_killed = is_killed_after(&cluster, changes);
+        is_held();
+        // It has the old data, or takes no call, or is whole.
+        let is_old = export(&cluster, "default", "default").contains("wrong");
+        if release(&cluster, "default", "app") != saved {
+            let flags = ["--service", "app", "--replace"];
+            restore(&cluster, &flags[..2 + usize::from(is_old)]).ok();
+        }
+        is_held();
+        assert_eq!(release(&cluster, "default", "app"), saved);
+        cluster.cli(&["hold", "app", "--lift"]).ok();
+        assert_eq!(guest(&cluster, 0, "app", "kv default keys"), "k");
+        if !is_killed {
+            return assert!(changes > 4, "{changes}");
+        }
+    }
+}
+
+#[test]
+fn a_restore_that_cannot_succeed_says_what_comes_first_and_erases_nothing() {
+    let cluster = Cluster::start(1);
+    for service in ["app", "bare", "other"] {
+        cluster.deploy(service, CAPABLE, STORES);
+    }
+    cluster.cli(&["cluster", "backup", "saved"]).ok();
+    guest(&cluster, 0, "app", "kv default set later\nwrite");
+    cluster.cli(&["tenant", "suspend", "default"]).ok();
+    restore(&cluster, &["--replace"]).fails(1, "`torpor tenant resume default` comes first");
+    cluster.cli(&["tenant", "resume", "default"]).ok();
+
+    for service in ["app", "bare", "other"] {
+        cluster.cli(&["delete", service]).ok();
+    }
+    restore(&cluster, &["--service", "app"]).fails(4, "`torpor rollback`");
+    let all = restore(&cluster, &[]);
+    assert!(!all.stderr.contains("again"), "{all:?}");
+    all.fails(5, "app: not restored");
+    for service in ["bare", "other"] {
+        assert_eq!(guest(&cluster, 0, service, "kv default keys"), "");
+    }
+    cluster.change(&["rollback", "app"]);
+    assert_eq!(guest(&cluster, 0, "app", "kv default keys"), "later");
+    cluster.cli(&["delete", "app"]).ok();
+    restore(&cluster, &["--service", "app", "--replace"]).ok();
+    assert_eq!(guest(&cluster, 0, "app", "kv default keys"), "");
+}
+
+#[test]
+fn only_the_operator_restores_a_service() {
+    let cluster = Cluster::start(1);
+    cluster.deploy_hello("hi");
+    let routes = release(&cluster, "default", "hello")["stable"]["routes"].take();
+    let token = cluster.cli(&["tenant", "token", "default", "--json"]).json();
+    let ask = cluster.anonymous(0, "/v1/tenants/default/services/hello/restore");
+    let ask = ask.header("authorization", &format!("Bearer {}", token["token"].as_str().unwrap()));
+    ask.post(json!({"stable": {"routes": routes}}).to_string()).send().problem(403, "forbidden");
 }

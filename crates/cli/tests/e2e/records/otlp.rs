@@ -377,14 +377,25 @@ fn a_former_secret_is_hidden_in_each_form_in_which_a_present_one_is() {
 fn a_former_secret_is_hidden_after_its_tenant_is_restored() {
     let cluster = Cluster::start(1);
     cluster.deploy_hello("hi");
-    retire_secrets(&cluster, &["hush-first"]);
+    retire_secrets(&cluster, &["hush-pruned"]);
+    for value in ["hush-earlier", "hush-present"] {
+        crate::secrets::set_secret(&cluster, &["hello", "HOOK"], value).ok();
+    }
     cluster.cli(&["cluster", "backup", "saved"]).ok();
     cluster.cli(&["tenant", "delete", "default"]).ok();
-    cluster.cli(&["tenant", "restore", "saved", "default"]).ok();
-    let shown = recorded_path(&cluster, "/hush-first");
-    torpor_check::expect_failure("that brings back only the newest generation", || {
-        assert_eq!(shown, "/[secret]");
-    });
+    let restore = |flags: &[&str]| {
+        cluster.cli(&[&["tenant", "restore", "saved", "default"], flags].concat()).ok();
+    };
+    restore(&["--key", ".torpor"]);
+    restore(&["--as", "copy", "--without-secrets"]);
+    let path = "/hush-pruned/hush-earlier/hush-present/end";
+    for tenant in ["default", "copy"] {
+        let host = format!("hello.{tenant}.localhost");
+        crate::harness::Ask::new(&cluster.file.nodes[0].calls, &host, path).send().text();
+        let newest = format!("/v1/tenants/{tenant}/services/hello/requests?limit=1");
+        let newest = cluster.control(0, &newest).send().json(200);
+        assert_eq!(newest["items"][0]["path"], "/[secret]/[secret]/[secret]/end", "{tenant}");
+    }
 }
 
 #[test]

@@ -37,6 +37,7 @@ pub(super) enum Route {
     DailyUsage,
     /// On or off.
     Hold(ServiceId, bool),
+    Restore(ServiceId),
     Node,
     Credentials,
     UpdateCredentials,
@@ -94,6 +95,7 @@ impl Route {
             | Route::Delete(service)
             | Route::Prune(service)
             | Route::Hold(service, _)
+            | Route::Restore(service)
             | Route::Upload(service, _)
             | Route::Download(service, _)
             | Route::UploadFiles(service, _)
@@ -120,7 +122,7 @@ impl Route {
     pub fn owner(&self) -> Option<&Name> {
         match self {
             Route::List(owner) => Some(owner),
-            Route::Hold(..) => None,
+            Route::Hold(..) | Route::Restore(_) => None,
             Route::Activity(owner) | Route::Top(owner) | Route::Certificate(owner, ..) => {
                 owner.as_ref()
             }
@@ -178,6 +180,7 @@ impl Route {
             | Route::Upgrade
             | Route::DailyUsage
             | Route::Hold(..)
+            | Route::Restore(_)
             | Route::Member(_)
             | Route::Acme(_)
             | Route::Recovery(_)
@@ -277,6 +280,7 @@ fn find(method: &str, path: &str) -> Result<Option<Route>, Invalid> {
                     Route::Generation(id()?, parse::generation(number).ok_or_else(invalid)?)
                 }
                 ("PUT" | "DELETE", ["hold"]) => Route::Hold(id()?, method == "PUT"),
+                ("POST", ["restore"]) => Route::Restore(id()?),
                 ("POST", ["prune"]) => Route::Prune(id()?),
                 ("POST", ["channels", name]) => Route::Publish(id()?, Some(name.parse()?)),
                 ("POST", ["publish"] | ["publish", ""]) => Route::Publish(id()?, None),

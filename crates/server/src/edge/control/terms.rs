@@ -54,6 +54,7 @@ impl Route {
         matches!(
             self,
             Route::Change(_)
+                | Route::Restore(_)
                 | Route::Delete(_)
                 | Route::SetSecret(..)
                 | Route::DeleteSecret(..)
@@ -65,6 +66,7 @@ impl Route {
         matches!(
             self,
             Route::Change(_)
+                | Route::Restore(_)
                 | Route::SetSecret(..)
                 | Route::Store(
                     _,
