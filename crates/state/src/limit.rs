@@ -35,6 +35,11 @@ pub enum Limit {
     /// Zero if other shards have used the quota up.
     Quota(u64),
     Disks(u64),
+    /// What the disks leave beside the room that its running calls have reserved, and without that.
+    Reserved {
+        beside_bytes: u64,
+        without_bytes: u64,
+    },
 }
 
 /// Asks whether a component may be uploaded, before it is compiled and sent to the replicas.
@@ -49,8 +54,18 @@ pub struct UploadQuery {
 
 impl Limit {
     pub fn bytes(self) -> u64 {
-        let (Limit::Quota(bytes) | Limit::Disks(bytes)) = self;
+        let (Limit::Quota(bytes)
+        | Limit::Disks(bytes)
+        | Limit::Reserved { beside_bytes: bytes, .. }) = self;
         bytes
+    }
+
+    /// The refusal for room that is only reserved, and so may soon come free.
+    pub fn crowded() -> Problem {
+        Code::QuotaExceeded.because(
+            "the tenant's running calls with keys have reserved the room that its quota of storage \
+             or the disks leave; try again, or lower the service's limits.outcome",
+        )
     }
 
     /// The quota for an image of `size_bytes`. Only the tenant's leader knows how far all shards together have passed that.
@@ -68,7 +83,9 @@ impl Limit {
         let cause = match self {
             Limit::Quota(0) => format!("{tenant} has used up its quota of storage"),
             Limit::Quota(bytes) => format!("{tenant} would pass its quota of {}", Size(bytes)),
-            Limit::Disks(_) => format!("the disks are too full for {tenant} to store more"),
+            Limit::Disks(_) | Limit::Reserved { .. } => {
+                format!("the disks are too full for {tenant} to store more")
+            }
         };
         Code::QuotaExceeded.because(format_args!("{cause}; {ROOM_ADVICE}"))
     }
@@ -90,7 +107,14 @@ impl Limit {
         Ok(match command {
             Command::Begin(begin) if left == 0 => {
                 begin.quota_bytes = 0;
-                Held::Lowered(self.refusal(&tenant))
+                Held::Lowered(match self {
+                    Limit::Reserved { without_bytes, .. }
+                        if storage::stored_by(rows, &tenant)? < without_bytes =>
+                    {
+                        Limit::crowded()
+                    }
+                    _ => self.refusal(&tenant),
+                })
             }
             Command::KeyValue(write) if left < write.quota_bytes => {
                 let most = key_value::stored_bytes(rows, &write.access.service)? + left;

@@ -58,26 +58,13 @@ fn is_over_quota(answer: &Answer) -> bool {
 
 /// Sends numbered requests until they are refused in a row. Returns those that were taken, and a refusal.
 fn flood(most: u64, request: impl Fn(u64) -> Ask + Sync) -> (Vec<u64>, String) {
-    flood_until(is_over_quota, most, request)
-}
-
-/// The room that running calls have reserved comes back, so a refusal for it does not show that the disks are full.
-fn is_refused_for_good(answer: &Answer) -> bool {
-    is_over_quota(answer) && !String::from_utf8_lossy(&answer.body).contains("have reserved")
-}
-
-fn flood_until(
-    is_refused: fn(&Answer) -> bool,
-    most: u64,
-    request: impl Fn(u64) -> Ask + Sync,
-) -> (Vec<u64>, String) {
     let (next, taken) = (AtomicU64::new(0), Mutex::new(Vec::new()));
     let client = || {
         let mut refused = 0;
         loop {
             let number = next.fetch_add(1, Ordering::Relaxed);
             let answer = request(number).once().expect("every node is up");
-            refused = if is_refused(&answer) { refused + 1 } else { 0 };
+            refused = if is_over_quota(&answer) { refused + 1 } else { 0 };
             if refused == 8 {
                 return String::from_utf8_lossy(&answer.body).into_owned();
             }
@@ -174,8 +161,7 @@ fn outcomes_stop_at_the_reserve_with_no_quota_and_the_cluster_starts_again() {
     let (mut cluster, disks) = SmallDisks::start(3, DISK_BYTES);
     let body = noise(MB);
     deploy_greedy(&cluster, "probe", PROBE, "");
-    let (taken, refusal) =
-        flood_until(is_refused_for_good, DISK_BYTES / MB, |number| echo(&cluster, number, &body));
+    let (taken, refusal) = flood(DISK_BYTES / MB, |number| echo(&cluster, number, &body));
     assert!(refusal.contains("disks are too full") && taken.len() > 50, "{taken:?}: {refusal}");
     assert_others_go_on(&cluster);
 

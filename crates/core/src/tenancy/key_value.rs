@@ -11,9 +11,9 @@ use torpor_fair::Tally;
 use torpor_model::host_call::{HostCallId, HostReply};
 use torpor_model::{Code, Instant, Name, Problem};
 use torpor_state::planted::Bug;
-use torpor_state::{Access, Command, KeyValueCommand, Query, ShardResponse, WriteClaim};
+use torpor_state::{Access, Command, KeyValueCommand, Limit, Query, ShardResponse, WriteClaim};
 
-use super::quota_grant::{self, CROWDED, ROOM_WAIT_MAX, turns};
+use super::quota_grant::{self, ROOM_WAIT_MAX, turns};
 use super::{Purpose, Silence, meter};
 use crate::io::{Io, Signal};
 use crate::shard::rpc::SMALL_BYTES_MAX;
@@ -236,7 +236,7 @@ impl Operation {
                 Err(Code::ShardUnavailable.because(detail).into())
             }
             _ if is_over_quota && matches!(self.kind, Kind::Write(_, Basis::Crowded)) => {
-                Err(Code::QuotaExceeded.because(CROWDED).into())
+                Err(Limit::crowded().into())
             }
             Ok(ShardResponse::Rejected(problem)) => Err(problem.into()),
             Ok(other) => unreachable!("{other:?} answers no key-value operation"),

@@ -30,12 +30,10 @@ use crate::wire::Op;
 /// How often a node asks while the tenant has a quota on calls or storage, and how often otherwise.
 pub(crate) const SHARE_REFRESH: Duration = Duration::from_secs(1);
 pub(crate) const QUOTA_REFRESH: Duration = Duration::from_secs(5);
-/// Room that a guest has kept for this long is not worth waiting for, and all shards hear of it.
+/// Room that a guest has kept for this long is not worth waiting for.
 pub(crate) const QUICK_RUN: Duration = Duration::from_millis(300);
 /// A claim, or a write under one, waits for reserved room this long at most.
 pub(crate) const ROOM_WAIT_MAX: Duration = Duration::from_secs(2);
-pub(crate) const CROWDED: &str = "the tenant's running calls with keys have reserved the room that its quota \
-    of storage or the disks leave; try again, or lower the service's limits.outcome";
 /// Each claim has room for writes of this much, which need no turn.
 pub(crate) const CLAIM_WRITE_BYTES: u64 = 4 << 10;
 /// How often a node asks while it runs calls that have reserved room, so that a new leader soon knows of them.
@@ -52,6 +50,8 @@ pub(crate) const FRESH_FOR: Duration = SHARE_REFRESH.saturating_add(ASK_FOR);
 /// since it was given. So each item waits for a quota grant that has only just come.
 const FEW_ITEMS: u64 = 4;
 const JUST_NOW: Duration = Duration::from_millis(1);
+/// Reservations or writes that take one part in so many of a portion are too much for others not to know of.
+const MUCH: u64 = 4;
 /// The step in which shards tell growth, so it may stand for many small items.
 const SMALL_ITEM_BYTES: u64 = 64 << 10;
 const KEPT_FOR: Duration = Duration::from_secs(60);
@@ -75,8 +75,33 @@ pub(super) struct QuotaGrants {
     holding: BTreeSet<Name>,
     /// The tenants whose writes take turns, or whose leaders still count some.
     writing: BTreeSet<Name>,
-    /// The slow calls with keys that each tenant had at the last tick, and the room that they have reserved.
-    reserved: BTreeMap<Name, (u64, u64)>,
+    /// Each tenant's calls with keys as they were last sampled, and those that have claimed their keys since.
+    reserved: BTreeMap<Name, Reserved>,
+    unsampled: BTreeMap<Name, Claims>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+struct Reserved {
+    slow: Claims,
+    quick: Claims,
+}
+
+/// With the room that they have reserved.
+#[derive(Clone, Copy, Default, PartialEq)]
+struct Claims {
+    count: u64,
+    bytes: u64,
+}
+
+impl Claims {
+    fn add(&mut self, bytes: u64) {
+        *self = Claims { count: self.count + 1, bytes: self.bytes + bytes };
+    }
+
+    /// One is never, as others leave no room for the last.
+    fn are_much(self, tenant: &Name, io: &Io) -> bool {
+        self.count > 1 && is_much(tenant, self.bytes, io)
+    }
 }
 
 struct Known {
@@ -115,7 +140,12 @@ impl Known {
             || !self.answered;
         let every = if soon { SHARE_REFRESH } else { QUOTA_REFRESH };
         self.asked.is_none_or(|(at, demand)| {
-            now - at >= if demand.claims > 0 && self.answered { RESERVED_REFRESH } else { every }
+            now - at
+                >= if demand.claims + demand.quick_claims > 0 && self.answered {
+                    RESERVED_REFRESH
+                } else {
+                    every
+                }
         })
     }
 
@@ -179,6 +209,12 @@ impl QuotaGrants {
     fn has_room_for(&self, tenant: &Name) -> bool {
         self.asking < RPCS_MAX
             && (self.known.len() < TENANTS_MAX || self.known.contains_key(tenant))
+    }
+
+    fn has_untold_claims(&self, tenant: &Name) -> bool {
+        let asked = self.known.get(tenant).and_then(|it| it.asked);
+        let told_bytes = asked.map_or(0, |(_, it)| it.quick_bytes);
+        self.reserved.get(tenant).is_some_and(|it| it.quick.bytes > told_bytes)
     }
 
     /// The node's share of the tenant's calls a second, and whether that is fresh.
@@ -311,30 +347,56 @@ pub(crate) fn sample<'a>(calls: impl Iterator<Item = (&'a Name, usize)>, io: &mu
 }
 
 /// Takes the room that the node's calls with keys have reserved, and since when. Tells their tenants' leaders of
-/// the slow ones, and of the writes that take turns.
+/// the slow ones, of the others if they have much, and of the writes that take turns.
 pub(crate) fn sample_claims<'a>(
     claims: impl Iterator<Item = (&'a Name, (Instant, u64))>,
     io: &mut Io,
 ) {
-    let QuotaGrants { known, reserved, writing, .. } = &mut io.accounts.quota_grants;
-    let (earlier, writing) = (std::mem::take(reserved), writing.clone());
+    let QuotaGrants { known, writing, unsampled, .. } = &mut io.accounts.quota_grants;
+    let (mut reserved, writing) = (BTreeMap::<Name, Reserved>::new(), writing.clone());
+    unsampled.clear();
     for (tenant, (since, bytes)) in claims {
-        let is_slow = io.now - since >= QUICK_RUN;
-        if (is_slow || writing.contains(tenant))
-            && known.get(tenant).is_some_and(|it| it.quota_grant.storage_bytes.is_some())
-        {
-            let held = reserved.entry(tenant.clone()).or_default();
-            *held = (held.0 + 1, held.1 + bytes);
+        if known.get(tenant).is_some_and(|it| it.quota_grant.storage_bytes.is_some()) {
+            let Reserved { slow, quick } = reserved.entry(tenant.clone()).or_default();
+            let is_slow = io.now - since >= QUICK_RUN || writing.contains(tenant);
+            if is_slow { slow.add(bytes) } else { quick.add(bytes) }
         }
     }
-    let tenants = earlier.keys().chain(reserved.keys()).chain(&writing);
+    reserved.retain(|tenant, it| {
+        it.quick = Some(it.quick).filter(|it| it.are_much(tenant, io)).unwrap_or_default();
+        *it != Reserved::default()
+    });
+    let earlier = std::mem::replace(&mut io.accounts.quota_grants.reserved, reserved);
+    let tenants = earlier.keys().chain(io.accounts.quota_grants.reserved.keys()).chain(&writing);
     for tenant in BTreeSet::from_iter(tenants.cloned()) {
         let quota_grants = &io.accounts.quota_grants;
         if quota_grants.has_room_for(&tenant) || writing.contains(&tenant) {
             let has_changed = earlier.get(&tenant) != quota_grants.reserved.get(&tenant)
+                || quota_grants.has_untold_claims(&tenant)
                 || writing.contains(&tenant);
             refresh(&tenant, demand(&tenant, io), has_changed, io);
         }
+    }
+}
+
+/// A guest here has its claim, which has reserved `bytes`. Much of that does not wait for the next tick.
+pub(crate) fn claimed(tenant: &Name, bytes: u64, io: &mut Io) {
+    let QuotaGrants { known, unsampled, .. } = &mut io.accounts.quota_grants;
+    let known = known.get(tenant);
+    if known.is_some_and(|it| it.quota_grant.storage_bytes.is_some() || it.learned.is_none()) {
+        unsampled.entry(tenant.clone()).or_default().add(bytes);
+        tell_new_claims(tenant, io);
+    }
+}
+
+/// While an RPC is open, its end does it.
+fn tell_new_claims(tenant: &Name, io: &mut Io) {
+    let quota_grants = &io.accounts.quota_grants;
+    let are_much = quota_grants.unsampled.get(tenant).is_some_and(|it| it.are_much(tenant, io));
+    if (are_much || quota_grants.has_untold_claims(tenant))
+        && quota_grants.known[tenant].asking.is_none()
+    {
+        io.signal(Signal::TellClaims);
     }
 }
 
@@ -384,8 +446,10 @@ fn refresh(tenant: &Name, mut calls: Demand, is_urgent: bool, io: &mut Io) {
     calls.cpu_us = io.accounts.cpu.wanted_us(tenant);
     (calls.connections, calls.deliveries) = io.accounts.channels.demand(tenant);
     calls.per_second = io.accounts.rates.per_second(Hash::of_tenant(tenant));
-    (calls.claims, calls.reserved_bytes) =
+    let Reserved { slow, quick } =
         io.accounts.quota_grants.reserved.get(tenant).copied().unwrap_or_default();
+    (calls.claims, calls.reserved_bytes) = (slow.count, slow.bytes);
+    (calls.quick_claims, calls.quick_bytes) = (quick.count, quick.bytes);
     let known = io.accounts.quota_grants.entry(tenant, io.now);
     if still_at.is_some() {
         return known.learned = known.learned.max(still_at);
@@ -530,16 +594,41 @@ pub(crate) fn would_use_up(tenant: &Name, bytes: u64, portions: u64, io: &Io) ->
 /// A shard's equal part of what the tenant's slow calls with keys have reserved on all nodes, less `spared` of them.
 pub(crate) fn reserved_part(tenant: &Name, spared: u64, io: &Io) -> u64 {
     let known = io.accounts.quota_grants.known.get(tenant);
-    let (all, each) = known.and_then(|it| it.quota_grant.reserved_bytes).unwrap_or_default();
+    part_of(known.and_then(|it| it.quota_grant.reserved_bytes), spared, io)
+}
+
+/// The same with those that may yet prove quick, or 0 if there are none.
+pub(crate) fn all_reserved_part(tenant: &Name, spared: u64, io: &Io) -> u64 {
+    let known = io.accounts.quota_grants.known.get(tenant);
+    part_of(known.and_then(|it| it.quota_grant.all_reserved_bytes), spared, io)
+}
+
+fn part_of(reserved: Option<(u64, u64)>, spared: u64, io: &Io) -> u64 {
+    let (all, each) = reserved.unwrap_or_default();
     (all / io.config.map.shards.len() as u64).saturating_sub(spared * each)
+}
+
+pub(crate) fn is_much(tenant: &Name, bytes: u64, io: &Io) -> bool {
+    bytes > SMALL_ITEM_BYTES && would_use_up(tenant, MUCH * bytes, 1, io)
+}
+
+/// Whether the quota grant knows what was reserved by `time`.
+pub(crate) fn was_asked_since(tenant: &Name, time: Instant, io: &Io) -> bool {
+    let known = io.accounts.quota_grants.known.get(tenant);
+    known.is_some_and(|it| it.fresh_until >= time + min_elapsed(FRESH_FOR))
+}
+
+/// Asks for such a one, unless it has it. Returns whether to wait for it.
+pub(crate) fn awaits_asked_since(tenant: &Name, time: Instant, io: &mut Io) -> bool {
+    if was_asked_since(tenant, time, io) {
+        return false;
+    }
+    refresh_now(tenant, io);
+    expects_news(tenant, io)
 }
 
 pub(crate) fn is_fresh(tenant: &Name, io: &Io) -> bool {
     io.accounts.quota_grants.known.get(tenant).is_some_and(|known| io.now < known.fresh_until)
-}
-
-pub(crate) fn is_full(tenant: &Name, io: &Io) -> bool {
-    io.accounts.quota_grants.known.get(tenant).is_some_and(|known| known.quota_grant.is_full)
 }
 
 /// Whether there may be a quota on storage for `bytes` to use up, and word of it will soon come.
@@ -608,4 +697,5 @@ pub(super) fn learn(tenant: &Name, found: Option<ShardResponse>, io: &mut Io) {
     waiting.into_iter().for_each(|write| turns::join(write, io));
     channels::learn(tenant, io);
     give_back(tenant, io);
+    tell_new_claims(tenant, io);
 }

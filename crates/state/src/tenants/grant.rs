@@ -16,6 +16,9 @@ pub struct Demand {
     /// The slow calls with keys that it runs, and the room that their claims have reserved.
     pub claims: u64,
     pub reserved_bytes: u64,
+    /// The same of its other calls with keys, if that is much.
+    pub quick_claims: u64,
+    pub quick_bytes: u64,
     /// What its writes under claims are about to add.
     pub writing_bytes: u64,
     /// The sockets that it holds.
@@ -60,6 +63,8 @@ pub struct QuotaGrant {
     /// How much of what is left the slow calls with keys have reserved or are about to write, and the mean
     /// reservation. None from a leader that is too new to have heard their holders.
     pub reserved_bytes: Option<(u64, u64)>,
+    /// The same with the calls that may yet prove quick. None unless there are such.
+    pub all_reserved_bytes: Option<(u64, u64)>,
     /// The number of the last census of what it stores, or 0.
     pub census: u64,
     /// A census is about to show whether it is full, and its growth waits for that.
@@ -82,6 +87,7 @@ impl QuotaGrant {
         is_full: false,
         storage_excess_bytes: 0,
         reserved_bytes: None,
+        all_reserved_bytes: None,
         census: 0,
         is_counting: false,
         recount: false,

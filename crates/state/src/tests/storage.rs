@@ -10,8 +10,12 @@ impl Group {
     }
 
     fn run_within(&mut self, command: Command, bytes: u64) -> ShardResponse {
+        self.run_under(command, Limit::Disks(bytes))
+    }
+
+    fn run_under(&mut self, command: Command, limit: Limit) -> ShardResponse {
         self.index += 1;
-        let data = encode_with(self.time, &command, None, Some(Limit::Disks(bytes)));
+        let data = encode_with(self.time, &command, None, Some(limit));
         let entry = LogEntry { position: LogPosition { term: 1, index: self.index }, data };
         apply(self, &entry, Default::default()).unwrap().found
     }
@@ -124,6 +128,11 @@ fn a_limit_refuses_only_what_adds() {
     for adding in [begin("new"), group.write_of("s", 1001), change(deploy("unused", 100), 2)] {
         assert!(is_refused(group.run_within(adding, limit)));
     }
+    // Reservations are named as the cause only if there would be room without them.
+    let beside = |without_bytes| Limit::Reserved { beside_bytes: 0, without_bytes };
+    assert!(is_refused(group.run_under(begin("new"), beside(limit))));
+    let crowded = group.run_under(begin("new"), beside(limit + 1));
+    assert!(matches!(crowded, ShardResponse::Rejected(it) if it == Limit::crowded()));
     assert_eq!(group.stored(), limit);
     assert!(matches!(group.run_within(begin("s"), 0), ShardResponse::Call(_)));
     assert!(matches!(group.run_within(group.write_of("s", 900), 0), ShardResponse::KeyValue(_)));

@@ -29,7 +29,7 @@ use crate::io::{Io, Signal};
 use crate::shard::lease::RouteLeases;
 use crate::shares::OfTenant;
 use crate::telemetry::note::Note;
-use crate::tenancy::quota_grant::{CLAIM_WRITE_BYTES, turns};
+use crate::tenancy::quota_grant::{self, CLAIM_WRITE_BYTES, turns};
 use crate::wire::{Growth, Guard, Op};
 
 /// A run is claimed after this long, which bounds what a duplicate wastes and waits. It covers the wait
@@ -262,6 +262,7 @@ impl Keyed {
             }
         }
         (call.stage, call.reserved) = (Stage::Running, Some((io.now, claimant.outcome_bytes_max)));
+        quota_grant::claimed(call.tenant(), claimant.outcome_bytes_max, io);
         self.wait(call, io);
     }
 

@@ -24,10 +24,10 @@ impl Leader {
         }) {
             self.take(requester, rpc, io);
         }
-        while let Some((requester, mut rpc, _)) = self
-            .awaiting_outcomes
-            .pop(io.now, |rpc| self.outcomes.hold_back(rpc, &self.storage, io).is_none())
-        {
+        while let Some((requester, mut rpc, _)) = self.awaiting_outcomes.pop(io.now, |rpc| {
+            self.outcomes.hold_back(rpc, &self.storage, io).is_none()
+                && self.storage.awaits_reservations(rpc, &self.requests.growth_bytes, io).is_none()
+        }) {
             self.claims.update_fence(&mut rpc.op);
             self.take(requester, rpc, io);
         }
@@ -86,7 +86,10 @@ impl Leader {
         if let Some(tenant) = self.storage.holds_back(&rpc, &self.requests.growth_bytes, io) {
             return self.awaiting_quota_grant.join(tenant.clone(), requester, rpc, None, io.now);
         }
-        if let Some(tenant) = self.outcomes.hold_back(&rpc, &self.storage, io) {
+        let in_log = &self.requests.growth_bytes;
+        let crowded = self.outcomes.hold_back(&rpc, &self.storage, io);
+        if let Some(tenant) = crowded.or_else(|| self.storage.awaits_reservations(&rpc, in_log, io))
+        {
             return self.awaiting_outcomes.join(tenant.clone(), requester, rpc, None, io.now);
         }
         if let Some((tenant, _)) = turns::weigh(&rpc.op)

@@ -4,7 +4,7 @@
 //! and a part of the rest. Otherwise those that want most get equal shares, and a share grows only as
 //! others' calls end. A new leader knows no demands, and has learned them all after one round of RPCs.
 //!
-//! It also sums up the room that the nodes' slow calls with keys have reserved, for all shards to leave alone.
+//! It also sums up the room that the nodes' calls with keys have reserved, for all shards to leave alone.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -188,6 +188,7 @@ impl Demands {
             storage_excess_bytes: storage_bytes.map_or(0, |quota| held.saturating_sub(quota)),
             reserved_bytes: storage_bytes
                 .and_then(|_| self.sum_reserved(tenant, node, demand, now)),
+            all_reserved_bytes: storage_bytes.and_then(|_| self.sum_all_reserved(tenant)),
             census,
             is_counting,
             recount,
@@ -203,12 +204,22 @@ impl Demands {
     ) -> Option<(u64, u64)> {
         let nodes = self.reserved.entry(tenant.clone()).or_default();
         nodes.remove(&node);
-        nodes.extend((demand.claims + demand.writing_bytes > 0).then_some((node, (demand, now))));
+        let has_any = demand.claims + demand.quick_claims + demand.writing_bytes > 0;
+        nodes.extend(has_any.then_some((node, (demand, now))));
         let sum = |part: fn(&Demand) -> u64| nodes.values().map(|(it, _)| part(it)).sum::<u64>();
         let (claims, bytes) = (sum(|it| it.claims), sum(|it| it.reserved_bytes));
         let writing_bytes = if claims > 0 { sum(|it| it.writing_bytes) } else { 0 };
         let has_heard_all = now - *self.first_asked.get_or_insert(now) >= 2 * RESERVED_REFRESH;
         (has_heard_all || claims > 0).then_some((bytes + writing_bytes, bytes / claims.max(1)))
+    }
+
+    fn sum_all_reserved(&self, tenant: &Name) -> Option<(u64, u64)> {
+        let nodes = self.reserved.get(tenant)?;
+        let sum = |part: fn(&Demand) -> u64| nodes.values().map(|(it, _)| part(it)).sum::<u64>();
+        let (quick, bytes) =
+            (sum(|it| it.quick_claims), sum(|it| it.reserved_bytes + it.quick_bytes));
+        (quick > 0)
+            .then(|| (bytes + sum(|it| it.writing_bytes), bytes / (quick + sum(|it| it.claims))))
     }
 
     /// Whether the node that asks is to count what the tenant stores.

@@ -23,7 +23,7 @@ use crate::config::{LEASE, TICK};
 use crate::io::Io;
 use crate::shard::lease::Claim;
 use crate::telemetry::note::Note;
-use crate::tenancy::quota_grant::{self, CROWDED, ROOM_WAIT_MAX};
+use crate::tenancy::quota_grant::{self, ROOM_WAIT_MAX};
 use crate::timed::Timed;
 use crate::wire::{Growth, Op, Rpc};
 
@@ -43,9 +43,9 @@ pub(super) struct Outcomes {
 struct Admitted {
     at: Instant,
     /// What its tenant may hold on the disks, beside the reservations that came before it.
-    disk_bytes: u64,
-    /// Those may be all that stands in its way.
-    is_crowded: bool,
+    disks: Limit,
+    /// Those leave it no room under the quota.
+    is_over_quota: bool,
     is_early: bool,
 }
 
@@ -151,12 +151,13 @@ impl Outcomes {
         } || (is_counted
             && quota_grant::is_fresh(tenant, io)
             && growth.is_some_and(|it| is_all_reserved(tenant, it, io)));
-        let disk_bytes =
-            storage.disk_bytes(tenant, self.reservations.bytes(), io).saturating_sub(ahead_bytes);
-        let is_crowded = is_over_quota || (ahead_bytes > 0 && !quota_grant::is_full(tenant, io));
+        let on_disks = |spared| storage.disk_bytes(tenant, self.reservations.bytes() - spared, io);
+        let disks = match on_disks(0).saturating_sub(ahead_bytes) {
+            bytes if ahead_bytes == 0 => Limit::Disks(bytes),
+            beside_bytes => Limit::Reserved { beside_bytes, without_bytes: on_disks(ahead_bytes) },
+        };
         let is_early = matches!(growth, Some(Growth::Early(_)));
-        self.admitted
-            .insert(begin.token, Admitted { at: io.now, disk_bytes, is_crowded, is_early });
+        self.admitted.insert(begin.token, Admitted { at: io.now, disks, is_over_quota, is_early });
         if is_over_quota {
             begin.quota_bytes = 0;
         } else {
@@ -169,22 +170,25 @@ impl Outcomes {
     pub fn limit(&self, command: &Command, storage: &Storage, io: &mut Io) -> Option<Limit> {
         let admitted =
             if let Command::Begin(it) = command { self.admitted.get(&it.token) } else { None };
-        storage.limit(command, admitted.map(|it| it.disk_bytes), &self.reservations, io)
+        storage.limit(command, admitted.map(|it| it.disks), &self.reservations, io)
     }
 
     /// Takes the answer to a claim or to its outcome.
     pub fn answered(&mut self, claim: Token, found: &mut ShardResponse, io: &mut Io) {
-        let admitted = self.admitted.remove(&claim).filter(|it| it.is_crowded);
+        let admitted = self.admitted.remove(&claim);
         match (&mut *found, admitted) {
             (ShardResponse::Call(it), _) if it.token == claim && it.recorded.is_none() => {
                 return self.reservations.start_run(claim, io.now);
             }
-            (ShardResponse::Rejected(problem), Some(it)) if problem.code == Code::QuotaExceeded => {
+            (ShardResponse::Rejected(problem), Some(it))
+                if problem.code == Code::QuotaExceeded
+                    && (it.is_over_quota || *problem == Limit::crowded()) =>
+            {
                 if it.is_early {
                     io.note(Note::ClaimPutOff, None);
                     *found = ShardResponse::Nothing;
                 } else {
-                    problem.detail = CROWDED.into();
+                    problem.detail = Limit::crowded().detail;
                 }
             }
             _ => {}

@@ -19,10 +19,11 @@ use torpor_state::{
 use super::lines;
 use super::outcomes::PORTIONS;
 use super::reservations::Reservations;
-use crate::config::{LEASE, UPLOAD_TIMEOUT};
+use crate::config::{LEASE, TICK, UPLOAD_TIMEOUT};
 use crate::io::Io;
 use crate::shard::allowance::rooms;
-use crate::tenancy::{meter, quota_grant};
+use crate::tenancy::meter;
+use crate::tenancy::quota_grant::{self, ROOM_WAIT_MAX};
 use crate::timed::Timed;
 use crate::wire::{Growth, Op, Rpc};
 
@@ -81,12 +82,33 @@ fn unreserved_growth<'a>(
     }
 }
 
+/// Whose room growth would take.
+#[derive(PartialEq)]
+enum Reserver {
+    /// Calls that may soon give it back.
+    Quick,
+    Slow,
+}
+
 /// One reservation is spared, as the last may pass its shard's part.
-fn takes_reserved_room((tenant, part_bytes): (&Name, u64), io: &Io) -> bool {
-    let reserved_bytes = quota_grant::reserved_part(tenant, 1, io);
-    part_bytes > 0
-        && reserved_bytes > 0
-        && quota_grant::would_use_up(tenant, reserved_bytes + part_bytes, PORTIONS, io)
+fn reserver((tenant, part_bytes): (&Name, u64), io: &Io) -> Option<Reserver> {
+    let is_taken = |reserved_bytes: u64| {
+        part_bytes > 0
+            && reserved_bytes > 0
+            && quota_grant::would_use_up(tenant, reserved_bytes + part_bytes, PORTIONS, io)
+    };
+    match is_taken(quota_grant::reserved_part(tenant, 1, io)) {
+        true => Some(Reserver::Slow),
+        false => is_taken(quota_grant::all_reserved_part(tenant, 1, io)).then_some(Reserver::Quick),
+    }
+}
+
+/// Of an upload or a write.
+fn name_of(op: &Op) -> Option<(u64, u64)> {
+    match op {
+        Op::Command(Command::KeyValue(it), _) => Some((it.token.incarnation.0, it.token.number)),
+        _ => Promise::of(op).map(|it| (it.0, it.1)),
+    }
 }
 
 /// A wait ends at the next tick, and the RPC must have time left then.
@@ -104,13 +126,15 @@ pub(super) struct Storage {
     held_writes: Timed<(u64, u64), (Instant, u64)>,
     /// Of all writes that were ever held back.
     held_bytes: u64,
+    /// Since when each upload or write has waited because of reservations, and until when it may.
+    crowded: Timed<(u64, u64), (Instant, Instant)>,
 }
 
 impl Storage {
     pub fn new(group: GroupId) -> Storage {
         let (promises, promised, promised_bytes) = Default::default();
-        let (held_writes, held_bytes) = Default::default();
-        Storage { group, promises, promised, promised_bytes, held_writes, held_bytes }
+        let (held_writes, held_bytes, crowded) = Default::default();
+        Storage { group, promises, promised, promised_bytes, held_writes, held_bytes, crowded }
     }
 
     /// The tenant in whose line this RPC must wait: for a fresh quota grant, which has then been asked
@@ -122,7 +146,7 @@ impl Storage {
         io: &mut Io,
     ) -> Option<&'a Name> {
         if let Some((tenant, bytes)) = unreserved_growth(&rpc.op, in_log, io)
-            && takes_reserved_room((tenant, bytes), io)
+            && reserver((tenant, bytes), io) == Some(Reserver::Slow)
             && quota_grant::awaits_recent(tenant, io)
         {
             return Some(tenant);
@@ -152,6 +176,41 @@ impl Storage {
         waits.then_some(tenant)
     }
 
+    /// The same for the line of claims. A large upload or write waits there to hear what was reserved before it came,
+    /// and any waits for quick calls to give back the room that it needs.
+    pub fn awaits_reservations<'a>(
+        &mut self,
+        rpc: &'a Rpc,
+        in_log: &BTreeMap<Name, u64>,
+        io: &mut Io,
+    ) -> Option<&'a Name> {
+        let ((tenant, bytes), name) =
+            unreserved_growth(&rpc.op, in_log, io).zip(name_of(&rpc.op))?;
+        // It can be tried with no room, and comes again if it needs some.
+        let is_trial = rpc.op.growth() == Some(Growth::MayBeNone);
+        let is_crowded = match reserver((tenant, bytes), io) {
+            Some(_) if is_trial => return None,
+            reserver => reserver == Some(Reserver::Quick),
+        };
+        let is_large = quota_grant::is_much(tenant, bytes, io)
+            || (matches!(rpc.op, Op::Query(_)) && quota_grant::awaits_word(tenant, bytes, io));
+        (is_large || is_crowded).then_some(())?;
+        if self.crowded.get(name).is_none() {
+            let until = io.now + ROOM_WAIT_MAX.min((rpc.expires - io.now).saturating_sub(TICK) / 2);
+            self.crowded.insert(name, until + LEASE, (io.now, until));
+        }
+        let &(since, until) = self.crowded.get(name)?;
+        let asked_by = if is_crowded { since.max(io.now - TICK / 4) } else { since };
+        let lacks_word = quota_grant::awaits_asked_since(tenant, asked_by, io);
+        let waits = match &rpc.op {
+            Op::Command(Command::KeyValue(write), _) if is_trial => {
+                lacks_word && self.may_wait_on(write, rpc.expires, io.now)
+            }
+            _ => io.now < until && (is_crowded || (lacks_word && io.now < since + ROOM_WAIT)),
+        };
+        waits.then_some(tenant)
+    }
+
     /// A write that waits no longer for those in the log may only replace values. Nor may anything grow into reserved room.
     pub fn confine(
         &mut self,
@@ -160,12 +219,19 @@ impl Storage {
         reserved: &Reservations,
         io: &Io,
     ) {
+        let waited = name_of(op).and_then(|name| self.crowded.remove(name));
+        let trial_since = waited.filter(|_| op.growth() == Some(Growth::MayBeNone)).map(|it| it.0);
         let is_crowded = unreserved_growth(op, in_log, io)
-            .is_some_and(|it| takes_reserved_room(it, io) && quota_grant::is_fresh(it.0, io));
+            .is_some_and(|it| reserver(it, io).is_some() && quota_grant::is_fresh(it.0, io));
         match op {
             Op::Command(Command::KeyValue(write), _) => {
                 let tenant = &write.access.service.tenant;
-                if is_crowded || quota_grant::would_use_up(tenant, ahead_of(write, in_log), 1, io) {
+                let lacks_word =
+                    trial_since.is_some_and(|it| !quota_grant::was_asked_since(tenant, it, io));
+                if is_crowded
+                    || lacks_word
+                    || quota_grant::would_use_up(tenant, ahead_of(write, in_log), 1, io)
+                {
                     write.quota_bytes = 0;
                 }
             }
@@ -204,11 +270,11 @@ impl Storage {
         }
     }
 
-    /// The limit for a command that is about to be proposed. A claim was allowed `claim_bytes` of the disks as it was taken.
+    /// The limit for a command that is about to be proposed. A claim was given its limit `on_disks` as it was taken.
     pub fn limit(
         &self,
         command: &Command,
-        claim_bytes: Option<u64>,
+        on_disks: Option<Limit>,
         reserved: &Reservations,
         io: &mut Io,
     ) -> Option<Limit> {
@@ -227,7 +293,7 @@ impl Storage {
         if matches!(command, Command::Code(_)) && !is_unchecked {
             return quota;
         }
-        let disks = claim_bytes.map_or_else(|| self.allowance(tenant, reserved, io), Limit::Disks);
+        let disks = on_disks.unwrap_or_else(|| self.allowance(tenant, reserved, io));
         Some(quota.filter(|quota| quota.bytes() <= disks.bytes()).unwrap_or(disks))
     }
 
@@ -288,6 +354,7 @@ impl Storage {
 
     pub fn tick(&mut self, now: Instant) {
         while self.held_writes.pop_due(now).is_some() {}
+        while self.crowded.pop_due(now).is_some() {}
         while let Some((_, held)) = self.promises.pop_due(now) {
             self.refund(held);
         }

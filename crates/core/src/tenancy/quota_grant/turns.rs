@@ -57,7 +57,9 @@ impl Turns {
 ///
 /// One reservation is spared for each shard, as the last may pass its shard's part.
 fn room(grant: &QuotaGrant, asked_bytes: u64, shards: u64) -> u64 {
-    let Some((all, each @ 1..)) = grant.reserved_bytes else { return u64::MAX };
+    let Some((all, each @ 1..)) = grant.all_reserved_bytes.or(grant.reserved_bytes) else {
+        return u64::MAX;
+    };
     grant.storage_left_bytes.saturating_add(shards * each + asked_bytes).saturating_sub(all)
 }
 

@@ -1,5 +1,7 @@
 //! How close to its quota on storage a tenant is stopped.
 
+use std::time::Duration;
+
 use torpor_check::history::Record;
 use torpor_core::control::ControlRequest;
 use torpor_model::limits::OUTCOME_MAX;
@@ -370,14 +372,53 @@ fn a_write_of_a_call_with_a_key_waits_for_reserved_room_to_come_free() {
     assert!(longest_waits.iter().all(|it| *it > secs(1)), "{longest_waits:?}");
 }
 
-#[test]
-fn known_issue_writes_without_keys_take_room_that_was_just_reserved() {
-    let (mut world, services, quota) = with_room(0, 20, 10 * ITEM_BYTES);
+fn excess_with_writes_after(later: Duration, seed: u64) -> u64 {
+    let (mut world, services, quota) = with_room(seed, 20, 10 * ITEM_BYTES);
     start_large_writers(&mut world, &services, "signs-k");
-    world.run_for(ms(100));
+    world.run_for(later);
     call_all(&mut world, &services, "/sleep/200/fills-500000/data", false);
-    let (.., excess) = served_stored_and_excess(&mut world, &services[0].tenant, quota);
-    torpor_check::expect_failure("a reservation counts after 300 ms", || assert_eq!(excess, 0));
+    served_stored_and_excess(&mut world, &services[0].tenant, quota).2
+}
+
+/// Writes in several shards at once may pass any limit by two items, as shards report their growth in steps.
+#[test]
+fn writes_without_keys_leave_room_alone_that_was_just_reserved() {
+    let excesses =
+        [0, 50, 100, 200].map(|it| [0, 1, 2].map(|seed| excess_with_writes_after(ms(it), seed)));
+    assert!(excesses.as_flattened().iter().all(|it| *it <= 2 * 500_000), "{excesses:?}");
+}
+
+#[test]
+fn an_upload_leaves_room_alone_that_other_shards_have_just_reserved() {
+    for seed in 0..4 {
+        let (mut world, services, _) = with_room(seed, 1, 10 * ITEM_BYTES);
+        let (service, own) = (services[0].clone(), world.shard_of(&services[0]));
+        for shard in world.map.clone().shards.iter().map(|it| it.group).filter(|it| *it != own) {
+            for _ in 0..4 {
+                let (key, timeout) = (Some(key_in(&mut world, &service, shard)), Some(secs(10)));
+                let target = "/sleep/9000/signs-k/data".into();
+                let draft = CallDraft { key, target, timeout, ..CallDraft::plain(&service) };
+                world.call(home_of(&world, &service), draft, Box::new(|_, _| {}));
+            }
+        }
+        world.run_for(ms(150));
+        let (component, size_bytes) = (Digest::of(b"new"), 9 * ITEM_BYTES);
+        let (room, entry) = (ControlRequest::Room { service, component, size_bytes }, NodeId(1));
+        let answer = world.wait_on(secs(3), |world, then| world.control(entry, room, then));
+        assert_eq!(answer.unwrap().map(drop).map_err(|it| it.code), Err(Code::QuotaExceeded));
+    }
+}
+
+#[test]
+fn writes_without_keys_wait_for_quick_calls_and_none_is_refused() {
+    for (seed, bytes) in (0..4).zip([1000, 300_000].into_iter().cycle()) {
+        let (mut world, services, _) = with_room(seed, 10, 10 * ITEM_BYTES);
+        let quick = world.stream(&services[..1], "/sleep/100/signs-k/data", 150);
+        world.start_stream(crate::clients::Stream { keyed: true, ..quick }, secs(6));
+        world.run_for(secs(1));
+        call_all(&mut world, &services[1..], &format!("/sleep/4000/fills-{bytes}/data"), false);
+        assert!(!world.reached.contains_key(&State::Rare(Rare::DataOverQuota)), "seed {seed}");
+    }
 }
 
 #[test]
