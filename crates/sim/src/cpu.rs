@@ -173,7 +173,8 @@ impl World {
             self.reach(Rare::StartedTooLate);
             return Err(Ending::TooLate);
         }
-        let (place, ending, took) = self.run_guest(node, &call.activation);
+        let (place, ending, took) =
+            self.run_guest(node, &call.activation, call.wake.unwrap_or_default());
         let sleep = guests::sleep_of(request).min(took);
         let stops_at = lease.host_deadline(self.clock(node), &call.activation.limits);
         Ok(Guest { place, work: took - sleep, sleep, ending, stops_at })

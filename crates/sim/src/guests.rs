@@ -123,6 +123,7 @@ impl World {
         &mut self,
         node: NodeId,
         activation: &Activation,
+        wake: Duration,
     ) -> (usize, Ending, Duration) {
         let Activation { service, request, lease, .. } = activation;
         let (version, nonce) = (self.components.version(activation.component), self.next_id());
@@ -157,7 +158,7 @@ impl World {
             self.fail("WrongSecret", format_args!("{service} ran {version} with {secret:?}"));
         }
         let firing = self.firing_run(node, activation);
-        let attempt = self.job_run(node, activation, nonce, &mut ending);
+        let attempt = self.job_run(node, activation, (nonce, wake), &mut ending);
         let purpose = match (&firing, attempt) {
             (Some(Record::FiringRun(run)), _) => Purpose::of_firing(run),
             (_, Some(attempt)) => attempt,

@@ -20,6 +20,7 @@ mod writes;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use torpor_model::activation::HostId;
 use torpor_model::domain::Host;
@@ -227,7 +228,9 @@ impl Node {
                 notices.iter().for_each(|notice| io.history.notices.add(notice.clone()));
                 self.follow_history();
             }
-            Event::WallClock(unix) => io.wall_clocks.set(io.config.node, unix, now),
+            Event::WallClock(unix) => {
+                io.wall_clocks.set(io.config.node, unix, Some(Duration::ZERO), now)
+            }
             Event::DiskSpace(disk) => io.disk = disk,
             Event::Surveyed(surveyed) => Gathering::surveyed(surveyed, io),
             Event::LinesRead(read) => Logs::read(*read, io),

@@ -75,7 +75,7 @@ impl Scheduler {
 
     /// Of a job's delay or a key's life, which must not end early.
     fn start_of_wait(&mut self, requester: Requester, io: &Io) -> Result<u64, Undated> {
-        self.time(requester, true, io)?.no_earlier_ms(io).ok_or(Undated::ForNow)
+        self.time(requester, true, io)?.no_earlier_ms(self.group, io).ok_or(Undated::ForNow)
     }
 
     fn time(

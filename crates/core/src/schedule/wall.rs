@@ -31,6 +31,8 @@ pub(crate) struct WallClocks(BTreeMap<NodeId, Reading>);
 struct Reading {
     /// Since the Unix epoch.
     unix: Duration,
+    /// The clock read no more than this as that arrived. None if its time on the way is unknown.
+    at_most: Option<Duration>,
     arrived: Instant,
     /// Since when later readings have been far behind this one.
     contradicted: Option<Instant>,
@@ -86,10 +88,22 @@ enum Voters {
     Members(Vec<NodeId>),
 }
 
+impl Reading {
+    fn at_most(&self, now: Instant) -> Option<Duration> {
+        Some(self.at_most? + max_elapsed(now - self.arrived))
+    }
+}
+
 impl WallClocks {
     /// A reading that lay unread, as through a pause, looks like a clock that was set back. So that is
     /// believed only if another says the same a tick later.
-    pub fn set(&mut self, node: NodeId, unix: Duration, now: Instant) {
+    pub fn set(
+        &mut self,
+        node: NodeId,
+        unix: Duration,
+        transit_max: Option<Duration>,
+        now: Instant,
+    ) {
         let unix = unix.min(Duration::from_secs(UNIX_SECONDS_MAX));
         if let Some(last) = self.0.get_mut(&node)
             && unix + DISPUTE < last.unix + (now - last.arrived)
@@ -97,7 +111,12 @@ impl WallClocks {
         {
             return;
         }
-        self.0.insert(node, Reading { unix, arrived: now, contradicted: None });
+        // Its sender has counted on for up to a tick by its machine's clock.
+        let own = transit_max.map(|it| unix + it + (max_elapsed(TICK) - TICK));
+        // One slow envelope loosens nothing, unless the clock was set forward.
+        let earlier = self.0.get(&node).and_then(|it| it.at_most(now)).filter(|it| *it >= unix);
+        let at_most = own.into_iter().chain(earlier).min();
+        self.0.insert(node, Reading { unix, at_most, arrived: now, contradicted: None });
     }
 
     /// A reading may be from after the pause that a leap makes up for, and then must not gain by it.
@@ -135,6 +154,18 @@ impl WallClocks {
         } else {
             unix
         })
+    }
+
+    /// A quorum of the clocks has not passed this, however long their readings were on the way. If fewer are
+    /// heard, none has that is not far ahead of `agreed`.
+    fn at_most(&self, voters: &Voters, agreed: WallTime, now: Instant) -> Option<Duration> {
+        let (Voters::Replicas(nodes) | Voters::Members(nodes)) = voters;
+        let counts =
+            |it: &&NodeId| self.read(**it, now).is_some_and(|it| it <= agreed.latest() + DISPUTE);
+        let mut bounds =
+            Vec::from_iter(nodes.iter().filter(counts).filter_map(|it| self.0[it].at_most(now)));
+        bounds.sort_unstable();
+        bounds.get(nodes.len() / 2).or(bounds.last()).copied()
     }
 
     fn heard(&self, voters: &Voters, now: Instant) -> Option<WallTime> {
@@ -247,13 +278,13 @@ impl WallTime {
         self.unix.as_millis() as u64
     }
 
-    /// For the start of a delay, which must not end early. Peers' readings are late by their transit, and this
-    /// node's own is not, so that counts if it agrees with them. None if it has jumped ahead of readings that may
-    /// be from before a pause.
-    pub fn no_earlier_ms(self, io: &Io) -> Option<u64> {
+    /// For the start of a delay, which must not end early. Only this node's own clock shows a pause of all machines,
+    /// so that counts too if it agrees with the others. None if it has jumped ahead of readings that may be from before a pause.
+    pub fn no_earlier_ms(self, group: GroupId, io: &Io) -> Option<u64> {
         let own = io.fresh_clock.last.map(|(unix, _)| unix).filter(|it| *it <= self.unix + DISPUTE);
-        let own_ms = own.unwrap_or_default().as_millis() as u64;
-        self.jump(io).is_none().then_some(own_ms.max(self.latest_ms) + 1)
+        let bound = io.wall_clocks.at_most(&Voters::of(group, io)?, self, io.now);
+        let latest_ms = own.max(bound).unwrap_or_default().as_millis() as u64;
+        self.jump(io).is_none().then_some(latest_ms.max(self.latest_ms) + 1)
     }
 
     /// How far this node's clock is ahead, if it has only just jumped there.
@@ -307,7 +338,7 @@ mod tests {
         let heard = heard.iter().map(|it| (Duration::from_secs(*it), now));
         let silent = silent.iter().map(|it| (Duration::from_secs(*it) - minute, Instant(0)));
         for (node, (unix, at)) in nodes.into_iter().zip(heard.chain(silent)) {
-            clocks.set(node, unix, at);
+            clocks.set(node, unix, None, at);
         }
         let time = clocks.agreed(&voters(nodes.into()), now)?;
         Ok((time.unix.as_secs(), time.is_alone))
@@ -317,7 +348,7 @@ mod tests {
     fn one_clock_that_is_a_little_ahead_moves_no_time_forward() {
         let (mut clocks, nodes) = (WallClocks::default(), [1, 2, 3].map(NodeId));
         for (node, unix_ms) in nodes.into_iter().zip([1200, 1000, 1000]) {
-            clocks.set(node, Duration::from_millis(unix_ms), Instant(0));
+            clocks.set(node, Duration::from_millis(unix_ms), None, Instant(0));
         }
         let time = clocks.heard(&Voters::Replicas(nodes.into()), Instant(0));
         assert_eq!(time.unwrap().unix_ms(), 1000);
@@ -327,13 +358,13 @@ mod tests {
     fn a_late_reading_sets_no_clock_back() {
         let (mut clocks, node, secs) = (WallClocks::default(), NodeId(1), Duration::from_secs);
         let woken = Instant(0) + secs(60);
-        clocks.set(node, secs(1000), Instant(0));
-        clocks.set(node, secs(1000), woken);
+        clocks.set(node, secs(1000), None, Instant(0));
+        clocks.set(node, secs(1000), None, woken);
         assert_eq!(
             (clocks.read(node, woken), clocks.recall(node, woken)),
             (None, Some(secs(1060)))
         );
-        clocks.set(node, secs(1000), woken + TICK);
+        clocks.set(node, secs(1000), None, woken + TICK);
         assert_eq!(clocks.read(node, woken + TICK), Some(secs(1000)));
     }
 

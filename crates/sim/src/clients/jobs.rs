@@ -89,8 +89,8 @@ pub struct JobRun {
     attempt: u32,
     generation: Generation,
     pub start: Instant,
-    /// Since it got its cell, as for a wake.
-    pub waited: Duration,
+    /// What loading its code took.
+    pub wake: Duration,
     /// It gives no response for at least so long. After one, it may be cut short and still succeed.
     lasts: Duration,
     succeeds: bool,
@@ -399,7 +399,7 @@ impl World {
         &mut self,
         node: NodeId,
         Activation { service, request, lease, .. }: &Activation,
-        nonce: u64,
+        (nonce, wake): (u64, Duration),
         ending: &mut Ending,
     ) -> Option<Purpose> {
         let id = parsed(Some(request.job()?));
@@ -435,7 +435,7 @@ impl World {
             attempt,
             generation: lease.generation,
             start: self.now,
-            waited: self.clock(node) - lease.granted.0,
+            wake,
             lasts: if goes_on(request) { ms(0) } else { sleep_of(request) * 9 / 10 },
             succeeds: matches!(ending, Ending::Answered(response) if response.status < 400),
             is_unaware: self.may_be_unaware(node),

@@ -57,11 +57,10 @@ fn lateness(world: &mut World, number: usize) -> Script<Duration> {
     Ok(start.map_err(|it| failure("JobStuck", it.detail))? - due)
 }
 
-/// The same without its wake, as its holder may never have run the service, and a few wakes are slow.
-fn lateness_of_cell(world: &mut World, number: usize) -> Script<Duration> {
+/// The same without the time that the dice gave to loading its code.
+fn lateness_beyond_wake(world: &mut World, number: usize) -> Script<Duration> {
     let late = lateness(world, number)?;
-    measure_ms(world, "by which a guest was late", late, secs(1))?;
-    Ok(late.saturating_sub(world.clients.jobs.all[number].runs[0].waited))
+    Ok(late.saturating_sub(world.clients.jobs.all[number].runs[0].wake))
 }
 
 fn at_rest_and_across_an_election(world: &mut World, service: &ServiceId) -> Script {
@@ -77,7 +76,7 @@ fn at_rest_and_across_an_election(world: &mut World, service: &ServiceId) -> Scr
     let shard = world.shard_of(service);
     let leader = world.wait_for("a leader", secs(2), |world| world.leader_of(shard))?;
     world.stop(leader, secs(3));
-    let late = lateness_of_cell(world, number)?;
+    let late = lateness_beyond_wake(world, number)?;
     measure_ms(world, "by which a delay was late", late, ms(50))
 }
 
@@ -110,7 +109,7 @@ fn behind_a_backlog(world: &mut World, service: &ServiceId) -> Script {
         world.run_for(ms(1));
     }
     let number = send(world, JobDraft::of(&others[0], "/echo"))?;
-    let late = lateness_of_cell(world, number)?;
+    let late = lateness_beyond_wake(world, number)?;
     measure_ms(world, "that a job waited behind another tenant's backlog", late, ms(50))?;
     world.audit_jobs()
 }
@@ -335,9 +334,7 @@ mod tests {
             };
             (0..40).filter(is_early).count()
         };
-        assert_eq!(early_jobs(0), 0);
-        let early = early_jobs(-3_600_000);
-        torpor_check::expect_failure("a wrong clock shortens a delay", || assert_eq!(early, 0));
+        assert_eq!([0, -3_600_000, -500, -20, 500, 3_600_000].map(early_jobs), [0; 6]);
     }
 
     fn deployed(world: &mut World) -> Script<ServiceId> {

@@ -29,7 +29,7 @@ use super::Peers;
 use super::check_delay::CheckDelay;
 use super::free_checks::FreeChecks;
 use super::leaps::{Leap, Leaps};
-use crate::config::{Config, LEASE, TICK};
+use crate::config::{Config, LEASE, TICK, max_elapsed};
 use crate::wire::{ClockBound, Envelope, MembershipMessage};
 
 /// A peer's bound falls short by under one part in this many of its age, as it allows for drift.
@@ -105,11 +105,19 @@ pub(super) struct Watch {
     followed_from: Option<Instant>,
     /// How far behind its bound arrives, which is about a round trip.
     lag: Duration,
+    /// The longest that its last envelope can have been on its way.
+    transit_max: Option<Duration>,
 }
 
 impl Watch {
     pub fn new(now: Instant) -> Watch {
-        Watch { echoed: None, met_at: now, followed_from: None, lag: Duration::ZERO }
+        Watch {
+            echoed: None,
+            met_at: now,
+            followed_from: None,
+            lag: Duration::ZERO,
+            transit_max: None,
+        }
     }
 
     fn hidden_pause_max(&self) -> Option<Duration> {
@@ -255,6 +263,7 @@ impl Clock {
                 self.check(now);
             }
         }
+        watch.transit_max = echo.map(|(_, bound)| max_elapsed(now - bound.reached()));
         let Some((echoed, bound)) = echo else { return false };
         let is_news = watch.echoed < Some(echoed);
         watch.echoed = watch.echoed.max(Some(echoed));
@@ -315,6 +324,11 @@ impl Peers {
         let sessions = self.peers.values_mut().filter_map(|peer| peer.session.as_mut());
         sessions.for_each(|session| session.skip(by));
         Some(by)
+    }
+
+    /// The longest that the node's last envelope can have been on its way, if that shows.
+    pub fn transit_max(&self, node: NodeId) -> Option<Duration> {
+        self.session(node)?.watch.transit_max
     }
 
     /// When a peer was last heard as a stranger, unless the clock has been checked since.

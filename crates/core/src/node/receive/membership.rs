@@ -55,7 +55,9 @@ impl Node {
             }
             MembershipMessage::PullMap => io.serve_map(from),
             MembershipMessage::Map(map) => io.gossip.learn(&map),
-            MembershipMessage::WallClock(unix) => io.wall_clocks.set(from, unix, io.now),
+            MembershipMessage::WallClock(unix) => {
+                io.wall_clocks.set(from, unix, io.peers.transit_max(from), io.now)
+            }
         }
     }
 }

@@ -79,7 +79,7 @@ impl Lone {
     }
 
     fn ask(&mut self, command: Command, lasts: Duration) {
-        self.io.wall_clocks.set(self.io.config.node, Duration::ZERO, self.io.now);
+        self.io.wall_clocks.set(self.io.config.node, Duration::ZERO, None, self.io.now);
         let (id, expires) = (RpcId(self.io.number()), self.io.now + lasts);
         let guard = match command {
             Command::Begin(_) => Guard::Fence(expires),
