@@ -34,13 +34,17 @@ A path that was cut loses as much of its end as the longest former secret has by
 **The search held up other tenants.** We had taken 2,048 hashes for under a millisecond. With 22 former secrets of 100 bytes, a path of 190 with an escape took 5.8 ms on a busy machine.
 A read of 958 such records kept the thread for control requests for 5.6 s, and the export has one thread too. A read now yields after each path. An export gives each tenant 250 ms of CPU in a request, and its other paths are `[unknown]`.
 
-**Open.** A secret that has left the history still shows in these cases. In the first, a prune also reveals it in records that had hidden it.
+**Other forms** showed once a secret had left the history: one line of it, the value without its outer spaces, or with its escapes decoded. `apply` has no key to hash those, so the node that seals a value now appends their hashes to it (`secret/forms.rs`).
+Adding them to the service's row at once would have made present secrets costly to search for. A change's receipt and an image's name leave them out, so both stay as 0.5.0 made them.
 
-| Case | Why | Expected failure |
-|---|---|---|
-| One line of it, or the value without its outer spaces, or with its own escapes decoded or spelt otherwise | A fingerprint is of the whole value. `apply` has no key to hash other forms, so the node that seals a value would have to add them. | `a_former_secret_is_hidden_in_each_form_in_which_a_present_one_is` |
-| After `torpor tenant restore` | That deploys the newest generation through the API, which takes no fingerprints. Secrets of the backup's earlier generations show too. | `a_former_secret_is_hidden_after_its_tenant_is_restored` |
-| It left under 0.5.0 | Nothing of it was kept, so this cannot be mended. | `a_secret_that_0_5_pruned_can_be_found_in_a_path` |
+**`tenant restore`** brought back only the newest generation. It now sends the backup's fingerprints along, and those of its earlier generations. Under another name they keep the name for which they were sealed.
+
+**Open.** A secret that has left the history still shows in these cases, as nothing that could find it was kept.
+
+| Case | Expected failure |
+|---|---|
+| It left under 0.5.0. If 0.5.0 only sealed it, its other forms show. | `a_secret_that_0_5_pruned_can_be_found_in_a_path` |
+| Its tenant is restored into a cluster with another `secrets.key`. Those of the backup's history could be opened and sealed again, which is not built. | None |
 
 **Cost.** With export on, a node reads from a shard's leader for each generation that it has calls of: once, or twice if the history is shortened. Spans of calls with no generation lose their path.
 

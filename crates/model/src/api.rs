@@ -165,6 +165,19 @@ impl Change {
         matches!(self, Change::Deploy { .. } | Change::Restore(_))
     }
 
+    /// The same for a request, whichever release has sealed its secrets.
+    pub fn identity(&self) -> Change {
+        let mut change = self.clone();
+        match &mut change {
+            Change::Deploy { revision, .. } => {
+                revision.secrets.0.values_mut().for_each(Sealed::drop_forms)
+            }
+            Change::Secret { value: Some(value), .. } => value.drop_forms(),
+            _ => {}
+        }
+        change
+    }
+
     pub fn restoration(&self) -> Option<&Restoration> {
         if let Change::Restore(it) = self { Some(it) } else { None }
     }

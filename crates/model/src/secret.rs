@@ -5,6 +5,7 @@
 //! nonce, so that a change which is sent again is still the same change.
 
 mod fingerprints;
+mod forms;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -15,6 +16,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 pub use self::fingerprints::Fingerprints;
+pub use self::forms::telling_lines;
 use crate::activation::Secrets;
 use crate::preparation::{ImageKey, ImageRef};
 use crate::text::{Invalid, quote};
@@ -39,8 +41,14 @@ pub struct Sealed(Bytes);
 pub struct SealedSecrets(pub BTreeMap<String, Sealed>);
 
 impl Sealed {
+    /// Without its [forms].
     pub(crate) fn bytes(&self) -> &[u8] {
-        &self.0
+        forms::split(&self.0).0
+    }
+
+    /// As release 0.5.0 sealed it.
+    pub(crate) fn drop_forms(&mut self) {
+        self.0.truncate(self.bytes().len());
     }
 }
 
@@ -53,12 +61,20 @@ impl SecretKey {
         if value.contains('\0') {
             return Err(Invalid(format!("the secret {name} may hold no NUL")));
         }
-        let sealed = self.cipher().encrypt(binding(service, name), value.as_bytes());
-        Ok(Sealed(sealed.expect("three headers are few enough").into()))
+        let mut cipher = self.cipher();
+        let mut seal = |text: &str| {
+            let sealed = cipher.encrypt(binding(service, name), text.as_bytes());
+            sealed.expect("three headers are few enough")
+        };
+        let mut sealed = seal(value);
+        forms::append(&mut sealed, value, |it| {
+            *seal(it).first_chunk().expect("it starts with the tag")
+        });
+        Ok(Sealed(sealed.into()))
     }
 
     fn open(&self, service: &ServiceId, name: &str, sealed: &Sealed) -> Option<String> {
-        String::from_utf8(self.cipher().decrypt(binding(service, name), &sealed.0).ok()?).ok()
+        String::from_utf8(self.cipher().decrypt(binding(service, name), sealed.bytes()).ok()?).ok()
     }
 
     /// With two headers, it opens as no secret, and only for the same `purpose`.
@@ -158,7 +174,8 @@ impl SealedSecrets {
     }
 
     pub fn validate(&self) -> Result<(), Invalid> {
-        let bytes: usize = self.0.iter().map(|(name, sealed)| name.len() + sealed.0.len()).sum();
+        let bytes: usize =
+            self.0.iter().map(|(name, sealed)| name.len() + sealed.bytes().len()).sum();
         if self.0.len() <= SECRETS_MAX && bytes <= SECRETS_BYTES_MAX {
             return Ok(());
         }

@@ -151,7 +151,7 @@ impl ChangeCommand {
     }
 
     fn digest(&self) -> Digest {
-        Digest::of(&rows::encode(&self.change))
+        Digest::of(&rows::encode(&self.change.identity()))
     }
 
     pub(super) fn receipt_key(&self) -> Key {

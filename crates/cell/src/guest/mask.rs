@@ -6,6 +6,7 @@ use std::ops::Range;
 
 use torpor_model::activation::Secrets;
 use torpor_model::logs::LINE_BYTES_MAX;
+use torpor_model::secret::telling_lines;
 
 const MASK: &str = "[secret]";
 /// A shorter start is more likely chance than a secret.
@@ -24,18 +25,11 @@ struct Part {
 
 impl Mask {
     pub fn new(secrets: &Secrets) -> Mask {
-        // A brace on a line of its own tells nothing, and is in every line of JSON.
-        let lines = secrets.0.values().flat_map(|value| {
-            let has_letters = |text: &str| text.contains(char::is_alphanumeric);
-            let is_all_signs = !has_letters(value);
-            let tells = move |line: &&str| is_all_signs || has_letters(line);
-            value.lines().map(str::trim).filter(tells)
-        });
+        let lines = secrets.0.values().flat_map(|value| telling_lines(value));
         let as_quoted = |line: &str| {
             let quoted = format!("{line:?}").into_bytes();
             quoted[1..quoted.len() - 1].to_vec()
         };
-        let lines = lines.filter(|line| !line.is_empty());
         let mut texts: Vec<_> = lines.flat_map(|line| [line.into(), as_quoted(line)]).collect();
         texts.sort_unstable();
         texts.dedup();

@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::{Sealed, SecretKey, binding};
+use super::{Sealed, SecretKey, binding, forms};
 use crate::ServiceId;
 
 /// Of one service. Beyond it, only a secret's length is noted.
@@ -20,9 +20,9 @@ const TAG_BYTES: usize = 16;
 /// Hashes for one text, which take under a millisecond.
 const TRIES_MAX: usize = 2048;
 /// A value may have come from a file, while clients send it without its line ending.
-const ENDINGS: [&str; 3] = ["", "\n", "\r\n"];
+pub(super) const ENDINGS: [&str; 3] = ["", "\n", "\r\n"];
 
-type Hash = [u8; 8];
+pub(super) type Hash = [u8; 8];
 type Hashes = BTreeMap<Place, BTreeSet<Hash>>;
 
 /// What it takes to compute a hash again.
@@ -53,9 +53,17 @@ pub struct Fingerprints {
 
 impl Fingerprints {
     pub fn add(&mut self, name: &str, sealed: &Sealed) {
-        let Some(hash) = sealed.0.first_chunk() else { return };
-        let bytes @ 1.. = sealed.0.len().saturating_sub(TAG_BYTES) else { return };
-        self.insert(&Place { name: name.into(), bytes, origin: None }, [*hash]);
+        let (value, forms) = forms::split(&sealed.0);
+        let Some(hash) = value.first_chunk() else { return };
+        let bytes @ 1.. = value.len().saturating_sub(TAG_BYTES) else { return };
+        let mut by_length = BTreeMap::<_, Vec<_>>::new();
+        for (bytes, hash) in forms.hashes().chain([(bytes, *hash)]) {
+            by_length.entry(bytes).or_default().push(hash);
+        }
+        for (bytes, hashes) in by_length {
+            self.insert(&Place { name: name.into(), bytes, origin: None }, hashes);
+        }
+        forms.unlisted_bytes.into_iter().for_each(|bytes| self.leave_unlisted(bytes));
     }
 
     pub fn add_all(&mut self, other: &Fingerprints) {
@@ -180,6 +188,19 @@ mod tests {
         assert_eq!(find(&all, "/éhüsh1/from-file/hush", true).unwrap(), ["hüsh", "from-file"]);
         assert_eq!(find(&all, "/other", true), Some(vec![]));
         assert_eq!(find(&of(["hush-first"]), "/long/path/hush-f", false).unwrap(), ["ath/hush-f"]);
+    }
+
+    #[test]
+    fn so_is_each_of_its_forms_and_it_still_opens() {
+        let value = "{\n  one-line\n  a%2Bb\n}";
+        let found = find(&of([value]), "/{/one-line/a+b/a%2Bb", true).unwrap();
+        assert_eq!(found, ["a+b", "a%2Bb", "one-line"]);
+        let sealed = KEY.seal(&service(), "HOOK", value).unwrap();
+        assert_eq!(KEY.open(&service(), "HOOK", &sealed).unwrap(), value);
+
+        let crowded = String::from_iter((10..100).map(|it| format!("{it}\n")));
+        assert!(KEY.seal(&service(), "HOOK", &crowded).unwrap().0.len() < 3 * crowded.len());
+        assert_eq!(find(&of([crowded]), "/99", true), None);
     }
 
     #[test]

@@ -365,11 +365,8 @@ fn a_former_secret_is_hidden_in_each_form_in_which_a_present_one_is() {
     let cluster = Cluster::start(1);
     cluster.deploy_hello("hi");
     retire_secrets(&cluster, &["hush-first\nhush-second", "hush-spaced ", "hush%2Bsigned"]);
-    for path in ["/hush-second", "/hush-spaced", "/hush+signed"] {
-        let shown = recorded_path(&cluster, path);
-        torpor_check::expect_failure("a fingerprint is of the whole value, as it was set", || {
-            assert_eq!(shown, "/[secret]");
-        });
+    for path in ["/hush-second", "/hush-spaced", "/hush+signed", "/hush%2bsigned"] {
+        assert_eq!(recorded_path(&cluster, path), "/[secret]", "{path}");
     }
 }
 
