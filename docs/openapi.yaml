@@ -233,6 +233,7 @@ paths:
                     notice: {type: string}
                     signatures: {type: array, items: {type: string}, description: "By the cluster's authorities, in hex"}
                 without_survivor: {enum: [empty, backup, null]}
+                to_read: {type: boolean, description: "The node is a copy of one that is shut out, and goes on alone. Its notice needs no signature."}
                 unix_ms: {type: [integer, "null"], description: "The operator's clock, as a second opinion on the survivors'"}
       responses:
         "200":

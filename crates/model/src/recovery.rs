@@ -17,6 +17,9 @@ pub struct RecoverBody {
     pub without_survivor: Option<Refill>,
     /// The operator's clock, as a second opinion on those of the survivors.
     pub unix_ms: Option<u64>,
+    /// The node is a copy of one that is shut out, and goes on alone so that it can be read. Its notice needs no signature.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub to_read: bool,
 }
 
 /// The notice of a recovery as it is signed: its bytes, in hex. Only nodes read them.

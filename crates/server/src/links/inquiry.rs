@@ -132,7 +132,7 @@ impl Links {
         if self.is_shut_out() {
             return Ok(());
         }
-        let mut socket = net::dial(self.address_of(member), &self.resolver).await?;
+        let mut socket = self.connect(self.address_of(member)).await?;
         show(&mut socket, ORDER, (self.credentials.node, self.sign_order(order)?)).await
     }
 
@@ -169,7 +169,7 @@ impl Links {
     }
 
     async fn inquire(&self, member: &Member) -> io::Result<(NodeId, Answer)> {
-        let mut socket = net::dial(self.address_of(member), &self.resolver).await?;
+        let mut socket = self.connect(self.address_of(member)).await?;
         let known = self.notices.known();
         let shown = known.without(member.id).into_iter().chain(known.latest());
         show(&mut socket, INQUIRY, Vec::from_iter(shown)).await?;

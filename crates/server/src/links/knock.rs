@@ -39,7 +39,7 @@ impl Links {
     }
 
     async fn knock(&self, member: &Member) -> io::Result<()> {
-        let mut socket = net::dial(self.address_of(member), &self.resolver).await?;
+        let mut socket = self.connect(self.address_of(member)).await?;
         let [high, low] = self.credentials.node.0.to_be_bytes();
         socket.write_all(&[KNOCK, high, low]).await
     }

@@ -22,7 +22,7 @@ use std::io;
 use std::sync::{Arc, Mutex, MutexGuard, RwLock};
 use std::time::Duration;
 
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::task::AbortHandle;
@@ -278,8 +278,25 @@ impl Links {
     }
 
     async fn dial(&self, name: &Name, address: &str, purpose: Purpose) -> io::Result<Stream> {
-        let socket = net::dial(address, &self.resolver).await?;
-        handshake::offer(&self.credentials, socket, name, purpose).await
+        handshake::offer(&self.credentials, self.connect(address).await?, name, purpose).await
+    }
+
+    async fn connect(&self, address: &str) -> io::Result<TcpStream> {
+        self.admit_peers()?;
+        net::dial(address, &self.resolver).await
+    }
+
+    fn admit_peers(&self) -> io::Result<()> {
+        match self.notices.is_reading_copy() {
+            true => Err(io::Error::other("this node is a copy that was recovered to read it")),
+            false => Ok(()),
+        }
+    }
+
+    /// Returns once that is on disk.
+    pub async fn become_reading_copy(&self) -> anyhow::Result<()> {
+        let notices = self.notices.clone();
+        self.files.run(move || notices.become_reading_copy()).await
     }
 
     async fn listen(self: Arc<Self>, listener: TcpListener) {
@@ -291,6 +308,7 @@ impl Links {
             tokio::spawn(async move {
                 let _permit = permit;
                 let hand_over = async {
+                    links.admit_peers()?;
                     let mut first = [0];
                     net::within(handshake::HANDSHAKE_TIME_MAX, socket.peek(&mut first)).await?;
                     match first {
@@ -383,7 +401,7 @@ impl Links {
     async fn report_if_gone(self: Arc<Self>, peer: NodeId) {
         let map = self.map();
         let Some(member) = map.member(peer) else { return };
-        let is_gone = match net::dial(self.address_of(member), &self.resolver).await {
+        let is_gone = match self.connect(self.address_of(member)).await {
             Ok(socket) => tokio::time::timeout(CLOSING_WAIT, socket.peek(&mut [0])).await.is_ok(),
             Err(error) => matches!(
                 error.kind(),

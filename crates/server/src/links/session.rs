@@ -147,9 +147,9 @@ impl Session<'_> {
 
     /// One lost packet must not end the session, and with it the pair's calls.
     async fn dial(&self, name: &Name, address: &str, purpose: Purpose) -> io::Result<Stream> {
-        let Links { credentials, resolver, .. } = self.links;
+        let credentials = &self.links.credentials;
         loop {
-            match net::dial(address, resolver).await {
+            match self.links.connect(address).await {
                 Ok(socket) => return handshake::offer(credentials, socket, name, purpose).await,
                 Err(_) => tokio::time::sleep(TICK).await,
             }

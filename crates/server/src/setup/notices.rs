@@ -3,6 +3,8 @@
 //! A node takes a notice from anybody, if an authority that it trusts has signed it. It keeps each for
 //! good, with its credentials and in its data folder, and never checks a signature again: that authority
 //! may have been replaced since.
+//!
+//! A *reading copy* takes its operator's notice unsigned, so no other node would believe that. It never has a peer again.
 
 use std::collections::BTreeMap;
 use std::os::unix::fs::FileExt;
@@ -28,6 +30,8 @@ const FILE: &str = "notices-1.json";
 /// It lies beside that file, and becomes it on a full disk.
 const SPARE_EXTENSION: &str = "spare";
 const SPARE_BYTES: usize = 32 << 10;
+/// It lies beside that file in a reading copy.
+const READING_COPY_FILE: &str = "reading-copy";
 /// One by each authority that a folder of secrets can hold.
 const SIGNATURES_MAX: usize = 3;
 
@@ -103,6 +107,7 @@ pub(crate) struct NoticeBoard {
     /// Held for a whole update. Readers of `known` never wait for the disk.
     paths: Mutex<Vec<PathBuf>>,
     is_stored: AtomicBool,
+    is_reading_copy: AtomicBool,
 }
 
 impl NoticeBoard {
@@ -119,7 +124,28 @@ impl NoticeBoard {
         let is_stored = copies.iter().all(|copy| copy.len() == known.signed.len())
             || store(&keyring.cluster, &known, &paths);
         let (known, paths) = (watch::Sender::new(Arc::new(known)), paths.into());
-        Arc::new(NoticeBoard { keyring, known, paths, is_stored: is_stored.into() })
+        let is_reading_copy = folders.iter().any(|it| it.join(READING_COPY_FILE).exists()).into();
+        Arc::new(NoticeBoard {
+            keyring,
+            known,
+            paths,
+            is_stored: is_stored.into(),
+            is_reading_copy,
+        })
+    }
+
+    pub fn is_reading_copy(&self) -> bool {
+        self.is_reading_copy.load(Relaxed)
+    }
+
+    /// For good. Waits for the disk.
+    pub fn become_reading_copy(&self) -> anyhow::Result<()> {
+        let text = b"This copy was recovered only to read it, and has no peers.\n";
+        for path in self.paths.lock().expect("a panic ends the process").iter() {
+            write_durably(&path.with_file_name(READING_COPY_FILE), text)?;
+        }
+        self.is_reading_copy.store(true, Relaxed);
+        Ok(())
     }
 
     /// A disk that is full already gets its spare at a later start.
@@ -151,7 +177,7 @@ impl NoticeBoard {
     pub fn is_genuine(&self, SignedNotice { notice, signatures }: &SignedNotice) -> bool {
         let (keys, message) = (self.keyring.keys(), message(&self.keyring.cluster, notice));
         let mut signatures = signatures.iter().take(SIGNATURES_MAX).flat_map(hex::decode);
-        signatures.any(|it| keys.vouch_for(message.as_bytes(), &it))
+        self.is_reading_copy() || signatures.any(|it| keys.vouch_for(message.as_bytes(), &it))
     }
 
     pub fn is_news(&self, signed: &SignedNotice) -> bool {

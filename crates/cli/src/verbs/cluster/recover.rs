@@ -4,7 +4,7 @@ use anyhow::{Context, bail};
 use torpor_model::Name;
 use torpor_model::cluster_file::ClusterFileNode;
 use torpor_model::recovery::{
-    Disk, LostGroup, LostReplica, RecoverBody, RecoveryPlan, Refill, Source,
+    Disk, LostGroup, LostReplica, RecoverBody, RecoveryPlan, Refill, SignedNotice, Source,
 };
 
 use super::Secrets;
@@ -39,32 +39,36 @@ pub struct Arguments {
     /// Go on with this member, although the cluster file no longer lists it; may be repeated
     #[arg(long, value_name = "NAME")]
     keep: Vec<Name>,
+    /// Let a copy of a shut-out node go on alone, so that you can read it. It shuts no other node out
+    #[arg(long, conflicts_with_all = ["from_backup", "give_up", "keep"])]
+    to_read: bool,
     #[command(flatten)]
     secrets: Secrets,
 }
 
 pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()> {
-    let Arguments { confirm, empty, from_backup, give_up, keep, secrets } = arguments;
+    let Arguments { confirm, empty, from_backup, give_up, keep, to_read, secrets } = arguments;
     let (flag, without_survivor) = match (empty, from_backup) {
         (true, _) => (" --empty", Some(Refill::Empty)),
         (_, true) => (" --from-backup", Some(Refill::Backup)),
         _ => ("", None),
     };
+    let flag = &format!("{flag}{}", if to_read { " --to-read" } else { "" });
     let client = settings.client()?;
     let body = |confirm, notice| {
         let unix_ms = Some(super::unix_ms());
-        RecoverBody { confirm, notice, without_survivor, unix_ms }
+        RecoverBody { confirm, notice, without_survivor, unix_ms, to_read }
     };
     let mut plan = client.recover(&body(None, None)).await?;
     let listed = settings.cluster_file()?.map(|file| file.nodes).unwrap_or_default();
     let mut doubts = Doubts::default();
-    if has_work(&plan) {
+    if has_work(&plan) && !to_read {
         let stopped = refuse_running(&plan, &listed, &client, settings).await?;
         doubts = Doubts::of(&plan, &listed, &stopped)?;
     }
     let Some(code) = confirm else {
         plan.silent.extend(doubts.unknown.iter().cloned());
-        return show(&plan, &doubts, flag, settings);
+        return show(&plan, &doubts, (flag, to_read), settings);
     };
 
     let mut notice = None;
@@ -72,7 +76,10 @@ pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()
         if let Some(doubt) = doubts.beyond(&give_up, &keep).next() {
             bail!(Exit::Conflict.because(doubt));
         }
-        let signed = secrets.dir(settings).and_then(|dir| torpor_server::sign_notice(&dir, text));
+        let signed = match to_read {
+            true => Ok(SignedNotice { notice: text, signatures: Vec::new() }),
+            false => secrets.dir(settings).and_then(|dir| torpor_server::sign_notice(&dir, text)),
+        };
         notice = Some(signed.context("recovering takes the secrets of the founding")?);
     }
     let body = body(Some(code), notice);
@@ -83,9 +90,9 @@ pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()
         let is_unknown = |node: &ClusterFileNode| unknown.iter().any(|it| it.as_str() == node.name);
         settings.edit_cluster_file(|nodes| nodes.retain(|node| !is_unknown(node)))?;
     }
-    let steps = next_steps(&plan);
+    let steps = if to_read { "\n\nThat is done.".into() } else { next_steps(&plan) };
     plan.silent.extend(unknown);
-    output::result(settings.json, &plan, format_args!("{}{steps}", describe(&plan)))
+    output::result(settings.json, &plan, format_args!("{}{steps}", describe(&plan, to_read)))
 }
 
 fn has_work(plan: &RecoveryPlan) -> bool {
@@ -142,23 +149,28 @@ impl Doubts {
 fn show(
     plan: &RecoveryPlan,
     doubts: &Doubts,
-    flag: &str,
+    (flag, to_read): (&str, bool),
     settings: &Settings,
 ) -> anyhow::Result<()> {
     if !has_work(plan) {
         let text = "Every group has a quorum. There is nothing to recover.";
         return output::result(settings.json, plan, text);
     }
-    output::result(settings.json, plan, describe(plan))?;
+    output::result(settings.json, plan, describe(plan, to_read))?;
     if plan.notice.is_none() {
         bail!(Exit::Refused.because("no replica has anything: give --from-backup or --empty"));
     }
     doubts.beyond(&[], &[]).for_each(output::progress);
+    let advice = match to_read {
+        true => "Make sure that no client reaches this copy",
+        false => {
+            "If a silent member can be started with its disk, do that instead. \
+             If groups only wait for one after a reboot, see `torpor cluster trust-disks`. \
+             Otherwise make sure that no client reaches one"
+        }
+    };
     bail!(Exit::Refused.because(format_args!(
-        "nothing was changed. If a silent member can be started with its disk, do that instead. \
-         If groups only wait for one after a reboot, see `torpor cluster trust-disks`. \
-         Otherwise make sure that no client reaches one, and run:\n  \
-         torpor cluster recover{flag} --confirm {}",
+        "nothing was changed. {advice}, and run:\n  torpor cluster recover{flag} --confirm {}",
         plan.code
     )))
 }
@@ -183,7 +195,8 @@ async fn refuse_running(
     bail!(Exit::Conflict.because(match plan.shut_out {
         true => format!(
             "a recovery has shut out {}, and {name} is running. Ask {name} with --server. \
-             Or, to give up its side and all that it has acknowledged, stop {name}",
+             Or, to give up its side and all that it has acknowledged, stop {name}. \
+             Only to read a copy, add --to-read",
             output::names(&plan.answered)
         ),
         false => format!(
@@ -192,17 +205,20 @@ async fn refuse_running(
     }))
 }
 
-fn describe(plan: &RecoveryPlan) -> String {
+fn describe(plan: &RecoveryPlan, to_read: bool) -> String {
     let silent: Vec<_> = plan.silent.iter().map(Name::as_str).collect();
     let mut text = match (silent.join(" "), plan.done) {
+        _ if to_read => {
+            "This copy goes on alone for good, and shuts no other node out.\n".to_owned()
+        }
         (names, _) if names.is_empty() => "Silent members: none\n".to_owned(),
         (names, false) => format!("Silent members: {names}\nThey will be shut out for good.\n"),
         (names, true) => format!("Silent members: {names}\nThey are shut out for good.\n"),
     };
-    if plan.shut_out {
+    if plan.shut_out && !to_read {
         text += &format!(
             "Another recovery had shut out {}. This one goes on from their disks, and gives up \
-             all that the other side has acknowledged since.\n",
+             all that the other side has acknowledged since. Only to read a copy, add --to-read.\n",
             output::names(&plan.answered)
         );
     }

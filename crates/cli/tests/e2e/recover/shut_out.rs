@@ -97,6 +97,35 @@ fn a_quorum_that_serves_beside_a_recovery_stops_and_loses_nothing() {
 }
 
 #[test]
+fn a_node_that_is_recovered_only_to_read_it_does_not_shut_the_cluster_out() {
+    let mut cluster = recovered_from_last();
+    let later = cluster.deploy_hello("later");
+    let [copy, member] = [1, 2].map(|node| cluster.file.nodes[node].control.clone());
+    let to_read = |cluster: &Cluster, server: &str| {
+        cluster.cli(&["cluster", "recover", "--to-read", "--server", server])
+    };
+    start_again(&mut cluster, 1);
+    wait_shut_out(&cluster, 1);
+    to_read(&cluster, &member).fails(4, "is not shut out");
+    to_read(&cluster, &copy).fails(4, "`drill = true`");
+    cluster.kill(1);
+    let path = cluster.path(".torpor/n2.toml");
+    let config = torpor_server::NodeConfig::load(&path).unwrap();
+    torpor_server::NodeConfig { drill: true, ..config }.save(&path).unwrap();
+    start_again(&mut cluster, 1);
+    recover(&cluster, &["--to-read", "--server", &copy]);
+
+    // A node asks all others for their notices before it serves.
+    for node in [1, 2, 1] {
+        cluster.kill(node);
+        cluster.restart(node);
+        cluster.wait_ready(node);
+        cluster.assert_hello(2..3, later, "later");
+    }
+    cluster.assert_hello(1..2, 2, "lost");
+}
+
+#[test]
 fn of_two_sides_that_have_removed_each_other_the_earlier_stops() {
     let mut cluster = recovered_from_last();
     wait_removed(&cluster, &["n1", "n2"]);

@@ -53,6 +53,26 @@ impl NewestBackup {
 }
 
 impl ControlEdge {
+    /// No node that others count on, or whose schedules would fire, may become a reading copy.
+    async fn prepare_to_read(&self, is_confirmed: bool) -> Result<(), Problem> {
+        let links = &self.watched.links;
+        let obstacle = match () {
+            _ if !links.is_shut_out() && !links.notices.is_reading_copy() => "is not shut out",
+            _ if !self.is_drill => {
+                "would fire its schedules: start it with `drill = true` in its file"
+            }
+            _ if links.peers_linked() > 0 => "has links to other nodes: stop those",
+            _ if !is_confirmed => return Ok(()),
+            _ => {
+                let failed = |cause| Code::ShardUnavailable.because(format_args!("{cause:#}"));
+                return links.become_reading_copy().await.map_err(failed);
+            }
+        };
+        let name = &self.health.name;
+        Err(Code::Conflict
+            .because(format_args!("{name} cannot be recovered to read it, as it {obstacle}")))
+    }
+
     pub(super) async fn recovery(
         &self,
         route: RecoveryRoute,
@@ -68,6 +88,9 @@ impl ControlEdge {
         match route {
             RecoveryRoute::Recover => {
                 let body: RecoverBody = parse::settings(&body)?;
+                if body.to_read {
+                    self.prepare_to_read(body.confirm.is_some()).await?;
+                }
                 if body.notice.as_ref().is_some_and(|it| !self.watched.links.notices.is_genuine(it))
                 {
                     return Err(Code::Forbidden.because(

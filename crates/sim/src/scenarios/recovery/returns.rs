@@ -42,21 +42,6 @@ fn of_two_recoveries_that_know_nothing_of_each_other_the_later_stops_the_other()
 }
 
 #[test]
-fn a_node_that_is_recovered_only_to_read_it_does_not_shut_the_cluster_out() {
-    run(0, 3, |world| {
-        prepare(world)?;
-        recover_from(world, &[N3])?;
-        start_shut_out(world, &[N2])?;
-        recover_from(world, &[N2])?;
-        world.start(N3);
-        world.run_for(secs(10));
-        let is_shut_out = world.status(N3).unwrap().shut_out;
-        torpor_check::expect_failure("it looks like a change of sides", || assert!(!is_shut_out));
-        Ok(())
-    });
-}
-
-#[test]
 fn a_quorum_of_later_members_that_a_recovery_shuts_out_loses_nothing() {
     for seed in 0..4 {
         run(seed, 3, |world| {
