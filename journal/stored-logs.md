@@ -60,6 +60,8 @@ A follower of 39,000 numbered lines saw none twice, and no skip without a gap, t
 | On a full disk, a flood erased 240 of a quiet tenant's 261 lines | A table that could not be written was dropped whole, and so was the oldest segment. The table is now cut by the usual rule, and a rewritten segment takes its own room. |
 | A tenant erased its held service's lines in 17 s, from 150 services that each stayed too small for an account of their own | They shared one account with it. Services now share one only with those that write about as much, within a factor of two. A tenant still displaces its own lines if it runs many services that each write as little. |
 
-If the end of the oldest segment is damaged, its gap has the cause `overflow`, and not `damaged`. A node that joins has no note of a first start, and so shows a gap.
+If the end of the oldest segment is damaged, its gap has the cause `overflow`, and not `damaged`.
+
+A node that joined had no note of a first start, and so showed a gap. `node join` cannot write that note, as the same token makes a lost machine's folder again. So a node with a new store goes by the members that it asks before it starts: it has lost nothing if all say that it was never heard.
 
 The console's two tests of gaps no longer reached from the node to the page, so a third kills a real node. That a former owner's records leave the disk is checked in `crates/logs`.

@@ -187,9 +187,7 @@ fn serve(
     links.orders.learn(places.kept_order());
     // A process that only changes its program has been inquiring all along, and its clients wait.
     let has_taken_over = inherited.are_any();
-    if !has_taken_over {
-        peers.block_on(links.inquire_at_start());
-    }
+    let is_unheard = !has_taken_over && peers.block_on(links.inquire_at_start());
     let store = Arc::new(opened.store);
     let disk = DiskThreads::start(store.clone(), sizing.store_readers, &inputs)?;
     let follower = Follower {
@@ -203,7 +201,11 @@ fn serve(
         data: &config.data,
         config: config.logs,
         key: secret_key.clone(),
-        is_disk_lost: !matches!(opened.condition, Condition::Intact | Condition::Unwitnessed),
+        past: match opened.condition {
+            Condition::Intact | Condition::Unwitnessed => stored_logs::Past::Kept,
+            Condition::Fresh if is_unheard => stored_logs::Past::None,
+            _ => stored_logs::Past::Lost,
+        },
         buffer_bytes: sizing.memory.caches / 4,
     };
     let logs = LogKeeper::start(logs, inputs.clone())?;

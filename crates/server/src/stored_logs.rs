@@ -70,11 +70,19 @@ enum Order {
     Close(Sender<()>),
 }
 
+/// What the node's disk has of its earlier processes.
+pub(crate) enum Past {
+    /// It has just joined.
+    None,
+    Kept,
+    Lost,
+}
+
 pub(crate) struct Setup<'a> {
     pub data: &'a Path,
     pub config: LogsConfig,
     pub key: Option<SecretKey>,
-    pub is_disk_lost: bool,
+    pub past: Past,
     pub buffer_bytes: usize,
 }
 
@@ -93,10 +101,14 @@ impl LogKeeper {
         let shared = Arc::new(Shared { lines: buffer(), calls: buffer(), dropped, disk_bytes });
         let (orders, queue) = crossbeam_channel::bounded(TASKS_MAX);
         let (keeper, data) = (LogKeeper { shared: shared.clone(), orders }, setup.data.to_owned());
-        let Setup { config, key, is_disk_lost, .. } = setup;
+        let Setup { config, key, past, .. } = setup;
         let run = move || {
             Heap::enable_thread_cache();
-            let ends = last_stop::take(&data).filter(|_| !is_disk_lost).unwrap_or_default();
+            let ends = match (last_stop::take(&data), past) {
+                (_, Past::None) => Ends::FIRST,
+                (Some(ends), Past::Kept) => ends,
+                _ => Ends::default(),
+            };
             let [lines, calls] =
                 [("lines", ends.lines), ("calls", ends.calls)].map(|(name, closed_at)| {
                     let (key, segment_bytes, unix_us) = (key.clone(), SEGMENT_BYTES, unix_us());

@@ -23,6 +23,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::watch;
 use torpor_core::event::Event;
+use torpor_model::api::Membership;
 use torpor_model::recovery::SignedNotice;
 use torpor_model::upgrade::Order;
 use torpor_state::map::{ClusterMap, Member, NodeId, RecoveryEpoch};
@@ -54,6 +55,9 @@ struct Answer {
     unannounced: Option<Word>,
     #[serde(default)]
     order: Option<SignedOrder>,
+    /// The members that the cluster has never heard.
+    #[serde(default)]
+    joining: Vec<NodeId>,
 }
 
 impl Answer {
@@ -102,11 +106,17 @@ async fn read<T: DeserializeOwned>(socket: &mut TcpStream, bytes_max: u64) -> io
 
 impl Links {
     /// Comes before the core starts, so that a node which is shut out within reach of a member never serves.
-    pub async fn inquire_at_start(&self) {
+    /// Returns whether all that answer say that this node has never run.
+    pub async fn inquire_at_start(&self) -> bool {
         let asked = self.unlinked(&self.map());
         let asked = asked.iter().step_by(asked.len().div_ceil(ASKED_AT_START).max(1));
         let answers = asked.map(|member| net::within(START_WAIT, self.inquire(member)));
-        self.learn_from(join_all(answers).await).await;
+        let answers = join_all(answers).await;
+        let words =
+            answers.iter().flatten().map(|(_, it)| it.joining.contains(&self.credentials.node));
+        let is_new = words.min().unwrap_or(false);
+        self.learn_from(answers).await;
+        is_new
     }
 
     pub(super) async fn keep_inquiring(self: Arc<Self>) {
@@ -197,7 +207,10 @@ impl Links {
             unannounced = Some(Word { epoch, certificate, signature });
         }
         let order = self.orders.latest().map(|order| self.sign_order(order)).transpose()?;
-        Ok(Answer { notices: known.all(), unannounced, order })
+        let map = self.map();
+        let joining = map.seats.iter().filter(|(_, seat)| seat.membership == Membership::Joining);
+        let joining = joining.map(|(node, _)| *node).collect();
+        Ok(Answer { notices: known.all(), unannounced, order, joining })
     }
 
     pub(super) fn sign_order(&self, order: Order) -> io::Result<SignedOrder> {
@@ -208,7 +221,7 @@ impl Links {
     }
 
     async fn learn_from(&self, answers: Vec<io::Result<(NodeId, Answer)>>) {
-        for (peer, Answer { notices, unannounced, order }) in answers.into_iter().flatten() {
+        for (peer, Answer { notices, unannounced, order, .. }) in answers.into_iter().flatten() {
             self.learn(notices, ShownBy::Anybody).await;
             order.into_iter().for_each(|order| self.take_order(peer, order));
             if let Some(Word { epoch, .. }) = unannounced.filter(|it| self.is_news_from(peer, it)) {

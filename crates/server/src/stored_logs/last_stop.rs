@@ -16,6 +16,10 @@ pub(super) struct Ends {
     pub calls: Option<u64>,
 }
 
+impl Ends {
+    pub const FIRST: Ends = Ends { lines: Some(0), calls: Some(0) };
+}
+
 /// Not synced, as the logs are not either. If it is lost, the next start notes a gap.
 pub(super) fn note(data: &Path, ends: Ends) -> io::Result<()> {
     let mut options = fs::File::options();
@@ -24,7 +28,7 @@ pub(super) fn note(data: &Path, ends: Ends) -> io::Result<()> {
 }
 
 pub(crate) fn note_first_start(data: &Path) -> io::Result<()> {
-    note(data, Ends { lines: Some(0), calls: Some(0) })
+    note(data, Ends::FIRST)
 }
 
 /// Removes it, so that the next start does not take it for this process's.

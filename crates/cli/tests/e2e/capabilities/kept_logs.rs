@@ -9,6 +9,7 @@ use serde_json::{Value, json};
 use super::{GUESTS, result};
 use crate::harness::process::{Signal, signal, wait_gone};
 use crate::harness::{Cluster, wait_for, wait_until};
+use crate::members::{invite, join};
 
 fn unix_ms() -> u128 {
     SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis()
@@ -124,6 +125,36 @@ fn a_folder_that_was_removed_or_cannot_be_used_shows_a_gap_and_later_lines() {
         let page = cluster.control(0, "S/p2/logs?since_unix_ms=1").send().json(200);
         assert_eq!(page["gaps"], json!([{"node": "n1", "cause": "restart"}]), "{text}");
     }
+}
+
+#[test]
+fn a_node_that_has_joined_shows_a_gap_only_once_its_folder_is_made_again() {
+    let mut cluster = Cluster::start(3);
+    cluster.deploy("p2", GUESTS[0].1, "");
+    let gaps = |cluster: &Cluster| {
+        ["logs", "requests"].map(|list| {
+            let read =
+                || cluster.control(0, &format!("S/p2/{list}?since_unix_ms=1")).send().json(200);
+            wait_for("all nodes", || Some(read()).filter(|it| it["silent"] == json!([])))["gaps"]
+                .take()
+        })
+    };
+    let token = invite(&cluster, "n4", "127.0.0.2");
+    wait_until("all members to know of it", || {
+        cluster.nodes().all(|node| {
+            cluster.control(node, "/v1/cluster").send().json(200).to_string().contains("n4")
+        })
+    });
+    let joined = join(&mut cluster, "n4", &token);
+    cluster.wait_ready(joined);
+    assert_eq!(gaps(&cluster), [json!([]), json!([])]);
+
+    cluster.kill(joined);
+    fs::remove_dir_all(cluster.path("n4")).unwrap();
+    cluster.cli(&["node", "join", "token"]).ok();
+    cluster.restart(joined);
+    cluster.wait_ready(joined);
+    assert_eq!(gaps(&cluster)[0], json!([{"node": "n4", "cause": "restart"}]));
 }
 
 #[test]
