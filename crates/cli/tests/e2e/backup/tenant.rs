@@ -290,3 +290,21 @@ fn only_the_operator_restores_a_service() {
     let ask = ask.header("authorization", &format!("Bearer {}", token["token"].as_str().unwrap()));
     ask.post(json!({"stable": {"routes": routes}}).to_string()).send().problem(403, "forbidden");
 }
+
+#[test]
+fn a_schedule_that_only_an_earlier_release_could_deploy_is_restored() {
+    let cluster = Cluster::start(1);
+    cluster.deploy_hello("hi");
+    let routes = release(&cluster, "default", "hello")["stable"]["routes"].take();
+    let revision = json!({"routes": routes, "schedules": [{"cron": "0 3 * * 1/2", "path": "/"}]});
+    let change = |path, body: Value| cluster.control(0, path).post(body.to_string()).send();
+    let refusal = change("S/hello/generations", revision.clone()).problem(400, "invalid_request");
+    assert!(refusal.contains("two meanings"), "{refusal}");
+    assert_eq!(change("S/hello/restore", json!({ "stable": revision })).status, 201);
+    cluster.cli(&["cluster", "backup", "saved"]).ok();
+
+    restore(&cluster, &["--as", "copy"]).json();
+    let copy = release(&cluster, "copy", "hello");
+    assert_eq!(copy["stable"]["schedules"][0]["cron"], "0 3 * * 1/2");
+    assert_eq!(copy, release(&cluster, "default", "hello"));
+}
