@@ -45,9 +45,8 @@ def row(*cells: object) -> None:
 def use(machine: Any, start: float, end: float) -> dict[str, float]:
     """In percent of one core, or of the disk's time. Bytes are for each second."""
     readings = machine["readings"]
-    first = max(
-        (it for it in readings if it["at"] <= start + 0.5), key=lambda it: it["at"]
-    )
+    earlier = [it for it in readings if it["at"] <= start + 0.5]
+    first = earlier[-1] if earlier else readings[0]
     later = [it for it in readings if it["at"] > first["at"]]
     last = min(later, key=lambda it: abs(it["at"] - end))
     seconds = last["at"] - first["at"]
