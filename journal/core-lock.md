@@ -111,7 +111,7 @@ which is sound since all were taken before. We did not measure that by itself.
 With the further call threads and the keeper, `ced1df6c` answers 159, 172 and 171 thousand calls a second on 16 cores, against the release's 127, 103 and 108. It leaves about two cores idle.
 On 8 cores it answers 96, 90 and 95 against 100, 82 and 80, which is less of a gain than the table above led us to expect.
 
-Its [wake p99](../docs/performance.md#wakes-at-peak) is 2.2, 2.2 and 10.9 ms at 80,000 calls a second. The release has 8.1 to 9.9 at 70,000 to 75,000.
+Its [wake p99](earlier-figures.md#wakes-at-peak-before-060) is 2.2, 2.2 and 10.9 ms at 80,000 calls a second. The release has 8.1 to 9.9 at 70,000 to 75,000.
 The gain is in the wait: the p99 of `queue` was 1.3, 1.2 and 7.9 ms, against 5.9 to 7.1. We did not measure the two changes apart.
 
 In those three runs the machine's cores waited for its host for 0.7, 2.8 and 18.6 s. We take that for the cause of the third, but one keeper may also suffer more from it than threads that take turns.

@@ -806,3 +806,359 @@ Memory, idle CPU and restarts are from a later run with `--own-code-every 400`, 
 | At most 256 bytes of memory for a dormant service | Met with 178 from 20 s after the import, and with 51 after a restart. Missed as the import ends, with 322. The page cache is not counted. |
 | Times at 2 million within 1.5 times those at 10,000 | Met |
 | Idle CPU does not grow | Met, once a node has checked its store and the import's receipts have expired |
+
+## The manual before 0.6.0
+
+The rest of this file was the manual's page until 0.6.0 was measured. Its *parts* are those of `scripts/figures` at `d3b0bae6`.
+
+### Method, before 0.6.0
+
+```sh
+cargo build --release
+scripts/figures target/release/torpor wake warm five    # each section names its part
+```
+
+The script has [the load tool's](../docs/load-tool.md) command for each part. Every answer is checked.
+
+- **The machine** is an otherwise idle virtual one, with 32 AMD EPYC cores, 128 GiB and Linux 6.18. All nodes and the load tool share it.
+  Its host has other guests, so compare figures only within a table.
+- **The builds** are plain release builds with the default settings. The archive's [trained build](trained-build.md) takes a sixth to a quarter less CPU.
+  *Before* is 0.3.0, build `14d1862`. *Now* is a build of 0.4.0, from `d3011479` to `6a443b32`. The tables of overload and of noisy tenants are of 0.5.0, whose fixes [cost a plain call a few percent](cost-of-fixes.md).
+- **Runs** alternate between the builds. A cell with several numbers has one for each run.
+- **Overhead** is the time from a call's scheduled send to its last byte, less the work asked of the guest. It is infinite (∞) for a call that is refused or late.
+- **CPU** is that of all Torpor's processes.
+
+### Wakes at peak, before 0.6.0
+
+Part `wake`: one node on 22 cores wakes 5,000 small Rust services in 4 s from a cold page cache, beside warm traffic. One in 40 has its own code. Every wake succeeded.
+
+| | Before | `ced1df6c` |
+|---|---|---|
+| Warm capacity, thousands of calls a second | 108, 103, 100 | 114, 114, 114 |
+| Wake overhead at 70% of that: p50, ms | 4.7, 3.7, 4.5 | 1.1, 1.0, 1.5 |
+| p99 | 9.4, 8.1, 9.9 | 2.2, 2.2, 10.9 |
+| p99.9 | 13, 14, 14 | 3.7, 7.5, 18 |
+| p99 at 35% | 4.7, 4.9, 5.3 | 2.4, 3.1, 2.9 |
+| p99 at 1% | 2.7, 2.9, 3.0 | 2.6, 3.1, 3.8 |
+
+The machine's host was busiest during the last pair. The capacity is a lower bound: its search offers 114,000 calls a second, and next 171,000.
+
+### Warm calls, before 0.6.0
+
+Part `warm`: thousands of calls a second to `examples/hello` on one node, over HTTP/1.1. Each server has its best setting and number of clients.
+Set `WASMTIME` to the peer's program, here 48.0.8.
+
+| Cores | Before | `ced1df6c` | `wasmtime serve` | The same, reusing an instance |
+|---|---|---|---|---|
+| 2 | 21, 18, 20 | 30, 28, 28 | 14.3, 14.7, 14.5 | 49, 44, 38 |
+| 8 | 100, 82, 80 | 96, 90, 95 | 55, 58, 58 | 164, 153, 152 |
+| 16 | 127, 103, 108 | 159, 172, 171 | 109, 103, 107 | 259, 248, 242 |
+
+The peer's columns are from earlier runs on another such machine, where the release's medians were 6% to 12% higher.
+
+Torpor always gives a call a fresh instance. That call takes 52 to 87 µs of CPU, against 75 to 116 before and 135 to 153 in `wasmtime serve`.
+On a busy node of 12 cores or more, [one thread](core-lock.md#a-keeper-that-only-takes-turns) spins between the core's turns.
+
+### Mixed traffic, before 0.6.0
+
+Part `five`: five nodes start cold, and take 10,000 calls a second to 2,000 small Rust services, a tenth with keys. Every call succeeded.
+
+| | Before | `ced1df6c` |
+|---|---|---|
+| Wake overhead, p99 in ms | 20, 20, 18 | 13, 15, 13 |
+| Warm overhead, p99 | 9.2, 13.0, 10.0 | 5.9, 5.7, 5.7 |
+| Overhead with a key, p50 | 6.8, 8.7, 7.5 | 3.8, 3.6, 3.6 |
+| µs of CPU a call | 1,012, 1,073, 1,052 | 866, 832, 829 |
+
+A call costs [far more at a low rate](cold-calls.md) than in a full node. Part `sparse` gives one two-core node 750 calls a second from cold, with no keys.
+Each took 494, 525 and 494 µs, against 563, 550 and 574 before.
+
+### Keys and writes, before 0.6.0
+
+Here *Now* is `f8f066bc`, and neither build has LTO. Part `keyed`: five nodes take calls that each have a new `Idempotency-Key`.
+The capacity is the last step of 12,500 a second at which 99.9% succeed.
+
+| | Before | Now |
+|---|---|---|
+| Capacity, thousands of calls a second | 25, 25, 25 | 37.5, 50, 37.5 |
+| The same with half for one service | 25, 25, 25 | 50, 25, 50 |
+| 25,000 a second: overhead, p50 in ms | 32, 34, 35 | 11, 12, 12 |
+| µs of CPU a call | 850, 850, 852 | 723, 723, 721 |
+| 37,500 a second: success, % | 84, 84, 83 | 100, 99.98, 99.97 |
+| 50,000 a second | | 99.63, 99.99, 99.27 |
+| p99 in the second after a leader is killed at 70% of the capacity, ms | 713, ∞, ∞ | 131, 167, 116 |
+| The same at full capacity | ∞, ∞, ∞ | 106, ∞, 179 |
+
+One run stored ten million keys. It ended with 5% fewer good calls a second than it had with 885,000, and had up to 25% fewer on the way.
+
+Part `writes`: five nodes run a guest that has a key-value store. At 375 calls a second, each call pays for a whole commit. Cells are the medians of three runs, with the range of the CPU.
+
+| A call with | Before: ms of CPU | TCP segments | p50, ms | Now: ms of CPU | TCP segments | p50, ms |
+|---|---|---|---|---|---|---|
+| **375 a second:** nothing stored | 1.2 (1.0–1.3) | 7 | 0.9 | 1.3 (1.3–1.6) | 10 | 1.1 |
+| A key | 5.6 (5.5–5.6) | 39 | 5.7 | 3.1 (3.1–3.2) | 25 | 2.7 |
+| A key-value write | 5.7 (5.6–5.8) | 53 | 4.1 | 3.2 (3.1–3.4) | 22 | 3.0 |
+| Both | 9.5 (9.3–9.6) | 83 | 9.7 | 5.9 (5.8–6.6) | 48 | 6.7 |
+| A key that is replayed | 3.2 (3.2–3.3) | 25 | 2.5 | 1.0 (1.0–1.2) | 11 | 0.9 |
+| **10,000 a second:** nothing stored | 0.41 (0.41–0.41) | 2.4 | 1.0 | 0.46 (0.45–0.47) | 4.4 | 1.3 |
+| A key | 1.58 (1.56–1.58) | 12 | 10.3 | 1.12 (1.09–1.12) | 11 | 4.8 |
+| A key-value write | 1.99 (1.99–2.01) | 18 | 6.3 | 1.29 (1.27–1.32) | 11 | 5.7 |
+| Both | 2.09 (2.09–2.10) | 17 | 21.7 | 1.49 (1.47–1.51) | 10 | 22.4 |
+| A key that is replayed | 1.04 (1.04–1.05) | 11 | 4.1 | 0.38 (0.37–0.40) | 5.5 | 1.1 |
+
+### Ordinary apps, before 0.6.0
+
+Part `apps`, after `guests/apps/build.sh target/release/torpor`: the templates' [warmed](../docs/warm-up.md) builds, with `560b4dff` on one core. Set `WORKERD` for that peer, which reuses its isolates.
+
+| ms | A cold call | A second call's CPU | A warm call's CPU | Disk, MB |
+|---|---|---|---|---|
+| A Hono API | 3.0, 3.4, 3.6 | 2.7, 3.0, 3.2 | 1.5, 1.7, 1.5 | 0.82 |
+| The same on workerd | 24, 25, 25 | 0.9, 0.9, 0.9 | 0.38, 0.41, 0.39 | |
+| Python with Jinja2 | 10.7, 11.5, 10.1 | 9.5, 8.6, 8.2 | 1.3, 1.3, 1.3 | 6.6 |
+| Rust with axum | 1.7, 3.2, 2.1 | 0.56, 0.47, 0.57 | 0.26, 0.25, 0.26 | 0.76 |
+
+Those services wake one after another on one host. With an earlier build on 28 cores, the first wakes after a restart were slower: 10 to 11 ms for the API, 15 to 17 for Python and 3 for Rust.
+
+### A mix of languages, before 0.6.0
+
+These figures are from a window of 3 s that began cold, which overstates what a call costs later. Part `mix` now plays [loads that run until they are steady](../docs/app-loads.md).
+The command here needs the load tool of 0.5.0:
+
+```sh
+torpor-bench apps --services 2000 --cores 28 --warm-ms 400 --rates 1000,2000,4000
+```
+
+One node has [eight apps](../docs/load-tool.md#ordinary-apps): 70% JavaScript, 20% Python and 10% Rust. Calls go to all their routes.
+
+| | Three runs |
+|---|---|
+| Calls a second, by Zipf's law over all services | 3,089, 3,411, 3,362 |
+| ms of CPU a call | 8.6, 8.0, 8.0 |
+| 1,000 cold wakes a second: p99 in ms, with none refused | 112, 71, 114 |
+| 2,000 a second: refused | 2%, 6%, 6% |
+| 4,000 a second, in two runs: refused | 34%, 42% |
+
+So a core answers about 120 such calls a second. By that rate, 300,000 would fill 2,500 to 2,700 cores.
+
+### Wake storms, before 0.6.0
+
+Part `storm`: three nodes restart cold, and wake 50,000 services that each have their own 74 KB of Rust. Warm services get 5,000 calls a second meanwhile.
+
+| All are called within | Wakes that succeed, % | Their p99, ms | Warm calls that succeed, % | Their p99, ms |
+|---|---|---|---|---|
+| 2 s | 100 | 12, 8, 10 | 100 | 6.0, 5.4, 5.8 |
+| 1 s | 93, 89, 90 | ∞ | 99.6, 99.4, 99.3 | 83, 72, 86 |
+| A third of a second | 35, 36, 35 | ∞ | 98, 93, 87 | ∞ |
+
+All other wakes were refused.
+
+### Large components and bodies, before 0.6.0
+
+Part `large` times the first call after a cold restart. Each component is half code and half data, which [a wake loads whole](../docs/code.md#what-a-wake-loads).
+
+| | 8 MB | 20 MB | 40 MB |
+|---|---|---|---|
+| ms | 11, 11, 11 | 16, 21, 22 | 42, 29, 37 |
+
+Part `echo` has one node on two cores send back bodies of 1 MiB.
+
+| Calls a second | Before | `ced1df6c` |
+|---|---|---|
+| 2 clients | 297, 436, 301 | 322, 384, 259 |
+| 16 clients | 386, 426, 399 | 488, 545, 344 |
+| 64 clients, with the [delayed refusals](large-refusals.md) of `560b4dff` | 308, 335, 310 | 376, 362, 388 |
+
+The journal has the figures for [streams](#streams-and-waiting-calls), [static files](static-files.md#measurements) and [capabilities](#capabilities).
+
+### A large catalog, before 0.6.0
+
+Part `dormant` grows three nodes from 1,000 services to 100,000. Figures are for all three together, on a busy machine.
+
+| | Before | Now |
+|---|---|---|
+| Bytes of memory for a further service, after a restart | 429, 393, 409 | 177, 192, 180, 211 |
+| The same 20 s after the import | 1,798, 1,868, 1,787 | 1,640, 1,544, 1,633, 1,410 |
+| MiB of disk in all | 560, 557, 554 | 566 |
+
+An [earlier build](#a-large-catalog) held 2 million services on three nodes in 257 MiB after a restart. It imported 8,300 a second from a template, and 150 with their own code.
+
+### Overload, before 0.6.0
+
+```sh
+o="torpor-bench scenario overload --own-code-every 50"
+$o --times 3,10 --nodes 1                     # on two cores
+$o --times 3,10 --nodes 5 --services 25000    # on five
+$o --times 3 --nodes 40 --services 10000      # on sixteen
+```
+
+The nodes are offered a multiple of their capacity for 5 s, and then half of it. Deadlines are 1 s. Each figure is the worst of three runs or more, of `51cc5461` or, with 40 nodes, `5533948c` and `a76bed10`.
+Most runs shared the machine and its disk with another, on other cores.
+
+| Nodes | Guest, and its capacity a second | Times | Successes in the worst second, % of the best | Refusals' p99, ms | Late answers | Normal after, s |
+|---|---|---|---|---|---|---|
+| 1 | 1 ms: 1,460 to 1,480 | 3 | 92 | 82 | 0 | 4 or more |
+| | | 10 | 89 | 41 | 0 | 3.5 |
+| | 1 ms with keys: 1,180 to 1,200 | 3 | 93 | 86 | 0 | 3.75 |
+| | | 10 | 93 | 58 | 0 | 0.5 |
+| | Trivial: 21,400 to 34,900 | 3 | 48 | 68 | 0 | 1.25 |
+| | | 10 | 19 | 123 | 0 | 3.25 |
+| | Trivial with keys: 13,300 to 19,000 | 3 | 59 | 74 | 0 | 0.5 |
+| | | 10 | 11 | 285 | 0 | 2 |
+| 5 | 1 ms: 2,890 to 2,990 | 3 | 90 | 85 | 0 | 0.25 |
+| | | 10 | 87 | 109 | 0 | 0.25 |
+| | 1 ms with keys: 1,820 to 2,010 | 3 | 86 | 260 | 0 | 0.25 |
+| | | 10 | 75 | 227 | 0 | 0.25 |
+| | Trivial: 47,200 to 57,900 | 3 | 75 | 43 | 0 | 4 or more |
+| | | 10 | 22 | 1,039 | 31,712, or 1.3% | 4 or more |
+| | Trivial with keys: 14,300 to 18,800 | 3 | 53 | 269 | 0 | 0.5 |
+| | | 10 | 37 | 419 | 0 | 0.5 |
+| 40 | 1 ms: 6,510 to 6,890 | 3 | 70 | 527 | 0 | 0.25 |
+| | 1 ms with keys: 4,630 to 5,020 | 3 | 40 | 2,441 | 14,067, or 20% | 3 |
+| | Trivial: 49,100 to 61,900 | 3 | 59 | 598 | 0 | 1 |
+| | Trivial with keys: 17,700 to 18,300 | 3 | 57 | 2,133 | 28,303, or 10% | 1.25 |
+
+No second passed without successes. Five nodes answered late in one run, and in none of three more at 550,000 calls a second. Forty [did so with keys](bugs/late-on-shared-cores.md) in every run, from about 1.3 times their capacity. Sixteen on the same cores did not, with guests of 1 ms.
+Service is *normal* after the last quarter of a second with failures, or with a p99 over twice the earlier one plus 5 ms. So one slow moment makes that figure large.
+
+#### Beside a noisy tenant, before 0.6.0
+
+```sh
+torpor-bench scenario noisy --services 3000 --own-code-every 50 --node-cores 6 --memory 2GiB
+```
+
+Three nodes of `5533948c`, or for `firings` of `a76bed10`, share six cores, while the 40 nodes above run on others. Beside each [noise](../docs/load-tool.md#noises), bystanders make 1,200 calls, 240 calls with keys and 200 deploys.
+All succeeded in three runs. The figures are the worst run's p99s in ms.
+
+| Beside | Calls | With keys | Deploys |
+|---|---|---|---|
+| `nobody` | 2.4 | 4.8 | 8.8 |
+| `spinners`, `crawler`, `swarm` | 6.2 | 7.3 | 7.5 |
+| `flood`, `uploads`, `handshakes` | 6.7 | 12 | 12 |
+| `large-wakes`, `deploys` | 7.9 | 15 | 20 |
+| `hogs`, `sleepers` | 16 | 20 | 13 |
+| `all` | 10 | 22 | 25 |
+| `connections` | 28 | 40 | 23 |
+| `firings` | 11 | 38 | 55 |
+| `answers` | 98 | 105 | 125 |
+
+#### Stalls, before 0.6.0
+
+`torpor-bench scenario stalls --loads busy,trivial` offers three nodes on six cores half of their capacity, and stops one for 200 ms about once a second. No call failed in any other way.
+
+| Guest | Build | Calls in a run | Refused |
+|---|---|---|---|
+| 1 ms | `ced1df6c` | 22,000 to 24,000 | 2, 0, 1 |
+| Trivial | `ced1df6c` | 261,000 to 331,000 | 1,657; 270; 920 |
+| Trivial | `c666a456` | 243,000 to 301,000 | 0; 134; 4,184 |
+
+### A sick node, before 0.6.0
+
+`torpor-bench scenario sick-node --nodes 5` sends 2,000 calls a second to five nodes on a quiet machine, while one leader is [sick](../docs/sick-nodes.md).
+The table has three runs of `c67c7271`, and counts calls at the other nodes from 3 s after the fault began. All of those succeeded.
+
+| One leader has | p99, ms |
+|---|---|
+| No fault | 4.9; 6.0; 5.6 |
+| Syncs of 30 ms | 5.0; 5.6; 5.6 |
+| Syncs of 100 ms | 5.0; 4.5; 5.0 |
+| 10% of its packets lost | 5.1; 4.7; 4.3 |
+| 30% lost | 5.5; 5.4; 4.6 |
+| A third of its CPU | 6.1; 6.6; 5.8 |
+| One broken link | 5.1; 5.5; 5.2 |
+
+With the sick node's own calls and the first seconds, 3% to 4% failed when 30% of its packets were lost, and none in the other cases.
+
+### WebSockets, before 0.6.0
+
+Three runs of `c67c7271` on a quiet machine, by [`torpor-bench sockets`](../docs/load-tool.md). Pushpin is Debian's, on the same four cores and in front of the same guest. Its figures count only its own CPU.
+
+| | Torpor | Pushpin |
+|---|---|---|
+| Echoes a second for each core | 14,700; 13,500; 19,200 | 803; 790; 913 |
+| Deliveries a second for each core | 70,000; 75,000; 83,000 | 9,100; 9,200; 10,700 |
+
+Three nodes on 20 cores were offered a million deliveries a second. They made 988,000 to 991,000, with a p99 of 44, 26 and 28 ms.
+
+### 40 nodes, before 0.6.0
+
+Forty nodes on one machine start cold, and take 4,000 calls a second to 4,000 services for 15 s, a tenth with keys. Ranges are of three runs without LTO.
+
+| | Before | `dae2c48c` |
+|---|---|---|
+| TCP segments a call | 25.7–25.8 | 15.0 |
+| µs of CPU a call | 2,720–2,755 | 1,744–1,848 |
+| Overhead with a key, p50 in ms | 8.9–9.6 | 4.5–4.9 |
+| Wake overhead, p99 in ms | 257–286 | 228–394 |
+
+### 400 machines, before 0.6.0
+
+These are two-core virtual machines with 8 GiB, in three zones, with one node on each. Their traffic passes through a tunnel that uses their own cores, and
+their speeds differ by up to a factor of two. [Many load tools](../docs/load-tool.md#many-load-tools) on further machines send HTTP/2, with a tenth of the calls keyed.
+Each figure is from [one run](real-machines.md#the-whole-load-with-one-gate) of `f8f066bc`. A late answer counts as a failure.
+
+```sh
+# On each of 50 machines, with its own N. The trace was then stretched to make each rate, and the storm and rollouts were added.
+torpor-bench generate --prefix cNt --seed N --services 40000 --rate 6000 --seconds 215 --keyed 0.1 --active 0.1 --changes 0 >trace.jsonl
+torpor-bench replay trace.jsonl --cluster cluster.json --protocol http2 --allowance-ms 50 --hold --timeline N.json --outside-faults \
+  --own-code-every 40 --language echo-js.wasm:110 --language echo-py.wasm:550
+```
+
+That is 40,000 tenants and 2 million services. One in 40 has its own code, 0.5% are JavaScript and 0.1% Python. With both interpreters already on each node, they
+were deployed in 172 s. One upload had no answer in 120 s, and its load tool gave up. After a restart with a cold page cache, the other 49 sent 299,000 calls a second to random
+entries, and probed each node 200 times a second.
+
+| During | Success, % | Not counting failures at [unwell entries](../docs/load-tool.md#deadlines) | Wake overhead in ms, p50 / p99 |
+|---|---|---|---|
+| The steady rate | 99.83 | 99.83 | 24 / 250 |
+| The 2 s of a storm of 49,000 services with their own code | 97.2 | 97.2 | 110 / ∞ |
+| One service with 15% of all calls, rolled out twice | 99.43 | 99.77 | 18 / 330 |
+| Rollouts with one node frozen for 15 s | 99.59 | 99.92 | 22 / 370 |
+| Three times the rate, for 10 s | 28 | | |
+| The first, the second and the next three seconds after that | 89; 99.0; 99.7 | | |
+| 199 machines without power for 10 s, with calls still sent to all | 36 | | |
+| 5 to 10 s after their start | 98.6 | 99.68 | 35 / ∞ |
+| The next 48 s | 99.82 | 99.89 | 19 to 23 / 200 to 260 |
+
+Nothing was lost, and no answer was wrong. Entries that were well answered 5,095 of the 65 million calls late. At the steady rate, a call took 821 µs of CPU and 12.6 TCP segments.
+
+The same machines then ran [the floor](../docs/load-tool.md#the-floor), and calls `--by-map` with `--services 8000 --active 0.5` and no probes:
+
+| Calls a second | Success, % | Wake overhead in ms, p50 / p99 | µs of CPU a call | TCP segments a call |
+|---|---|---|---|---|
+| The floor with one hop, 308,000 | 100 | 5.2 / 50 | 100 | 7.6 |
+| The floor with no hop, 308,000 | 99.93 | 2.7 / 66 | 46 | 3.0 |
+| 614,000 | 99.90 | 6.4 / 430 | 37 | 3.0 |
+| By the map, 308,000 | 99.93 | 7.3 / 86 | 728 | 8.0 |
+| 458,000 | 99.93 | 13 / 120 | 601 | 7.0 |
+| 614,000 | 98.95 | 36 / 450 | 509 | 6.5 |
+| 766,000 | 92 | 68 / ∞ | 423 | 5.9 |
+| With `trust_clock`, after a cold restart, 308,000 | 99.988 | 6.2 / 65 | 672 | 5.6 |
+| 458,000 | 99.95 | 8.7 / 110 | 561 | 5.6 |
+| 614,000 | 99.37 | 23 / 300 | 494 | 6.0 |
+| 766,000 | 92 | 71 / ∞ | 425 | 6.1 |
+
+Of 22 million calls by the map, 10,424 were answered late, and 4,929 with `trust_clock`. One load tool saw 85% and 62% of those.
+
+### Restarts and upgrades, before 0.6.0
+
+In an [earlier build](#restarts-and-upgrades), restarting each of five nodes in turn at 2,000 calls a second failed no call.
+
+In [20 switches of protocol](switching.md#what-clients-saw) by a debug build of `3441fed1`, with three nodes on three cores, no connection was refused. The slowest call took 0.74 s, or 2.0 s where long calls held the pause.
+Of 8,037 short calls, two over HTTP/1.1 with TLS lost their connection. On an overloaded machine a call took 3.4 s.
+
+### Backup and restore, before 0.6.0
+
+The nodes, the commands and SeaweedFS shared three cores of a very busy machine, in a debug build. `torpor-bench scenario backup --bucket s3://…` takes such figures.
+
+| With a [bucket](../docs/bucket.md) | |
+|---|---|
+| A further backup of 200,000 idle services, 1.3 million rows | 5 to 6 s, 1 MB sent, 220 MiB of memory |
+| The newest backup's age, with 20,000 services and 500 calls a second | Up to 15.6 s |
+| Those calls' p99 beside backups | 1.4 to 2.0 times as high |
+| A first backup of 600 MB of files | 4 s |
+| One node restores those | 1.2 to 2.5 s |
+| Twelve nodes restore 200,000 services with little code, 926 MiB in all | 27 s |
+
+At these rates, a backup of two million services takes about a minute. Each million recorded outcomes of keys adds about 9 s. [The journal](bucket-backups.md#at-the-targets-size) has that estimate, and one for a restore.
+
+With a folder, in an [earlier build](#backup-and-restore), a first backup of 100,000 services took 8 s and 450 MiB, a further one 3 s, and a restore to three nodes 5 s.

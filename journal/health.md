@@ -43,7 +43,7 @@ A probation ends when the others are no quorum. Without that, a sickness that mo
 
 ## Figures
 
-[Performance](../docs/performance.md#a-sick-node) has three runs on five nodes. Runs under a load of 70 to 150 from other work, which include all on ten nodes, failed calls with any fault or none, and are left out.
+[Earlier figures](earlier-figures.md#a-sick-node-before-060) has three runs on five nodes. Runs under a load of 70 to 150 from other work, which include all on ten nodes, failed calls with any fault or none, and are left out.
 
 ## Stolen cores
 

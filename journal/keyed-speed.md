@@ -231,7 +231,7 @@ We made commits slow by giving five nodes four cores of a quiet machine, and swi
 
 ## What is left
 
-[Performance](../docs/performance.md#keys-and-writes) has the figures of `f8f066bc`, with all of the above.
+[Earlier figures](earlier-figures.md#keys-and-writes-before-060) has the figures of `f8f066bc`, with all of the above.
 
 - **The rate.** The nodes use 22 of the 32 cores at 50,000 calls a second, and no more at 62,500, where a fifth of the calls fail. The load tool shares the machine. The limit is not the thread that applies, and we have not found it.
 - **Many keys.** In one run at 62,500 a second, the best second had 51,237 good calls with 885,000 keys stored, and 48,799 with ten million. That is 5% less. But the 39 phases ranged from 38,000 to 55,000,

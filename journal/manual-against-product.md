@@ -53,7 +53,7 @@ It comes from reading the pages, the tests and [the bugs' files](bugs/). Subject
 | Services that are open to clients; a guest that escapes WebAssembly; an upload's speed; what the simulator only models | Trade |
 | Refused firings and calls that are handed on | Sound: nothing ran, and both are counted |
 | No `ssl` in Python; no rotation of the key of secrets | Missing features, among the README's limits. The steps after a theft now say so. |
-| Wake storms, 300,000 calls a second, and the time to return to normal | [Missed targets](targets.md), with the worse runs in [Performance](../docs/performance.md) |
+| Wake storms, 300,000 calls a second, and the time to return to normal | [Missed targets](targets.md), with the worse runs in [Earlier figures](earlier-figures.md#the-manual-before-060) |
 | The README's late answers, a dormant service's memory, and the run on 400 machines | Page: it gives the worse figure first |
 | Damaged code in mid-call; a rolling restart beside long streams; the table of waits | Page |
 | An outcome that "never changes"; a deletion that "cannot be undone"; a secret that "only its guest sees"; "what it lacks throws" | Page |

@@ -219,7 +219,7 @@ The steady rate still loses 0.5%, a third of it at one entry. Over the whole run
 the rate of forwarded calls, judged only by models, which real machines have contradicted before. Does the whole load now pass, with fewer late answers at three times the rate? And what does `trust_clock` give by the map?
 The collapse showed neither on 60 machines nor on 150, so it takes 400. Six first try the scripts with this build.
 
-**Neither collapse came back with the whole catalog, but the targets are still missed.** [Performance](../docs/performance.md#400-machines) has the figures. The build was `f8f066bc` with the API description of `d59e5db6`, and we held the machines for 22 minutes.
+**Neither collapse came back with the whole catalog, but the targets are still missed.** [Earlier figures](earlier-figures.md#400-machines-before-060) has the figures. The build was `f8f066bc` with the API description of `d59e5db6`, and we held the machines for 22 minutes.
 The earlier runs had other machines, so each comparison here is rough.
 
 - Late answers fell from 59,152 to 5,095, and the steady rate's failures from 0.5% to 0.17%. The median wake rose from 13 to 24 ms, but this run had probes and that one none. By the map, with none, it was 7.3 against 7.5.

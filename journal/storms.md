@@ -1,6 +1,6 @@
 # Storms, overload and noise on real processes
 
-[Performance](../docs/performance.md) has the machine and the commands. The last two sections are about the figures
+[Earlier figures](earlier-figures.md#the-manual-before-060) has the machine and the commands. The last two sections are about the figures
 there. Before them, there were three rounds of measurement, on different machines of one kind, with many changes between
 them. So no gain below can be given to one change alone.
 

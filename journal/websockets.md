@@ -108,7 +108,7 @@ Random seeds draw both quotas. At their end they set `connections` to half of wh
 
 ## Figures
 
-[Performance](../docs/performance.md#websockets) has three runs on a quiet machine. These are from `torpor-bench sockets`, one run each, with a development build. One node and its clients shared three cores of a very busy machine. Pushpin 1.36 is Debian's, in front of the same guest, with no limit on its rate.
+[Earlier figures](earlier-figures.md#websockets-before-060) has three runs on a quiet machine. These are from `torpor-bench sockets`, one run each, with a development build. One node and its clients shared three cores of a very busy machine. Pushpin 1.36 is Debian's, in front of the same guest, with no limit on its rate.
 
 | What | Torpor | Pushpin |
 |---|---|---|

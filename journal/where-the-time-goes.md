@@ -78,7 +78,7 @@ Over the whole run at random entries, 87% of the refusals had the cause `network
 - **A typical call pays for packets.** Sending takes more of a machine than all of Torpor does, and the code's load and run are 1.1 of a wake's 8.0 ms. The hop adds 12 ms to a typical wake, where it adds 2.3 to the floor.
 - **Calls are refused while a quarter to a third of the cores idle.** A rule that goes by the deadline has that room to use.
 - **A deploy is eleven times its limit,** the widest gap here, though it is not on a call's path. Nodes sent about 500 GB for 400 GB of uploads, and the front waited for a core six times as long as it ran.
-- **Real apps are not in this table.** With them a core makes [about 120 calls a second](../docs/performance.md#a-mix-of-languages), so these machines would be full at a third of the peak. There the guests' CPU is the limit, and one machine shows it.
+- **Real apps are not in this table.** With them a core makes [about 120 calls a second](earlier-figures.md#a-mix-of-languages-before-060), so these machines would be full at a third of the peak. There the guests' CPU is the limit, and one machine shows it.
 
 ## What went wrong in the method
 

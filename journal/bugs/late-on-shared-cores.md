@@ -8,4 +8,4 @@
 
 Five nodes on five cores answered 1.3% late in one of six runs, at about 100,000 trivial calls a second for each core. That is not traced. One node of 0.4.0 answered 11,000 to 29,000 calls late in each run at ten times its capacity, and now answers none late.
 
-**Test.** None, as it depends on the machine's speed. [Performance](../../docs/performance.md#overload) has the command.
+**Test.** None, as it depends on the machine's speed. [Earlier figures](../earlier-figures.md#overload-before-060) has the command.
