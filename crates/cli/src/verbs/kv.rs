@@ -100,7 +100,11 @@ pub async fn run(verb: Verb, settings: &Settings) -> anyhow::Result<()> {
     };
     match verb {
         Verb::Get(Key { store, key }) => {
-            output::body(&client.value(&store.path(settings)?, &key).await?)
+            let value = client.value(&store.path(settings)?, &key).await?;
+            match settings.json {
+                true => output::result(settings.json, &Entry::new(key, &value), ""),
+                false => output::body(&value),
+            }
         }
         Verb::Put { key: Key { store, key }, value, ttl } => {
             let store = store.path(settings)?;

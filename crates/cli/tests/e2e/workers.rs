@@ -136,6 +136,7 @@ fn express_answers_and_both_drivers_reach_postgresql_with_and_without_tls() {
     let stranger = rcgen::generate_simple_self_signed(["localhost".into()]).unwrap().cert.pem();
     deploy(&stranger);
     fails("/pg", "\"tcp://localhost:PORT\" is not in the service's allowed_outbound_hosts");
+    fails("/tls", "EACCES localhost");
 
     let order = call("/orders").header("content-type", "application/json").header("user", "ada");
     let made = order.post(json!(vec![1; 500_000]).to_string()).send();

@@ -42,6 +42,8 @@ fn an_owner_sees_what_the_guest_sees_and_can_copy_it_to_another_service() {
     for key in odd_keys {
         assert_eq!(cluster.cli(&["kv", "get", "b", key]).ok(), key);
     }
+    let bytes = cluster.cli(&["kv", "get", "b", "bytes", "--json"]).json();
+    assert_eq!(bytes, json!({"key": "bytes", "value_base64": "/wA="}));
     assert_eq!(cluster.cli(&["kv", "list", "a", "--json"]).json(), json!([]));
 }
 

@@ -13,7 +13,7 @@ const CODES: Record<string, string> = {
   "connection-reset": "ECONNRESET",
   "name-unresolvable": "ENOTFOUND",
   "new-socket-limit": "EMFILE",
-  "permanent-resolver-failure": "ENOTFOUND",
+  "permanent-resolver-failure": "EACCES",
   "remote-unreachable": "EHOSTUNREACH",
   "temporary-resolver-failure": "EAI_AGAIN",
   timeout: "ETIMEDOUT",
