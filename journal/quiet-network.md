@@ -46,7 +46,7 @@ So the 150 hold with the checks, except on the slow network at 1,000 nodes, wher
 **The windows made the scenario fail on 400 nodes, where it had passed.** When all round trips jumped by 150 ms, a node took every holder for late, and paused them.
 A shortened run on 400 nodes lost 937 calls. With a pause only after the second late answer it lost 53, and none once a node's own transit counted as usual too. Both are kept.
 At `dae2c48c` the whole scenario passes on 100 and 400 nodes, where the worst phase has 147 and 145. On 1,000 it fails for the slow phase's 172 alone.
-At `ced1df6c` those are [147, 145 and 171](targets.md#a-nodes-traffic).
+At `ced1df6c` those are [147, 145 and 171](earlier-targets.md#a-nodes-traffic).
 `hot-flood` on 150 or 400 nodes was not run again.
 
 Forty real nodes on one 32-core machine took 4,000 calls a second, a tenth with keys. In three alternating runs with one load tool, a call took 25.7 to 25.8 segments in `14d1862`,
