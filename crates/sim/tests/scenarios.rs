@@ -71,6 +71,7 @@ fn seeds_that_once_failed_hold() {
         (Scenario::HiddenPause, 3587368),
         (Scenario::HiddenPause, 3587425),
         (Scenario::QuietPairs, 827792867),
+        (Scenario::Random, 72005069),
     ] {
         let report = run(&Plan { scenario, seed, ..Plan::default() }, None).unwrap();
         assert!(report.held(), "{report}");

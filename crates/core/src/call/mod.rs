@@ -23,10 +23,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use torpor_fair::{HURRIED_WAIT, longest_wait};
-use torpor_model::call::{Call, Reply, never_started};
+use torpor_model::call::{Call, LedgerStatus, Reply, never_started};
 use torpor_model::limits::{BODY_BYTES_MAX, TIMEOUT_MAX};
 use torpor_model::overload::Overload;
-use torpor_model::{Digest, Instant, Name, Outcome, Problem, Revision};
+use torpor_model::{
+    Code, Digest, Executed, Instant, Name, Outcome, OutcomeKind, Problem, Revision,
+};
 use torpor_state::map::{Hash, NodeId};
 use torpor_state::{Incarnation, Route, WriteClaim, Written, Wrote};
 
@@ -121,6 +123,23 @@ impl Deadline {
 
     fn refuse_by(self) -> Instant {
         self.less(self.refusal_lead).less(REFUSAL_MARGIN).at()
+    }
+
+    /// A refusal promises that there was time to try elsewhere. A recorded one may not become
+    /// another outcome, so it is left for the next request with its key.
+    fn withhold_late_refusal(self, reply: &mut Reply, now: Instant) {
+        if reply.kind() == OutcomeKind::Refusal && now >= self.at() {
+            let problem = match reply.ledger_status {
+                LedgerStatus::Unkeyed => never_started(),
+                _ => {
+                    reply.ledger_status = LedgerStatus::Undecided;
+                    Code::OutcomeUnavailable.because("the key's outcome came after the deadline")
+                }
+            };
+            reply.outcome = Outcome::Problem(Problem { executed: Executed::No, ..problem });
+            // No second clock has borne out a refusal's route.
+            (reply.generation, reply.side) = (None, None);
+        }
     }
 }
 

@@ -16,16 +16,14 @@ use std::time::Duration;
 
 use torpor_model::call::requests::Origin;
 use torpor_model::call::{Call, CallUid, LedgerStatus, Reply};
-use torpor_model::{
-    Code, Executed, Instant, MachineTime, Name, Outcome, OutcomeKind, Problem, ServiceId,
-};
+use torpor_model::{Code, Instant, MachineTime, Name, Outcome, Problem, ServiceId};
 use torpor_state::map::{Hash, NodeId, home};
 
 use crate::call::holder::lease::FIRST_CALL_LEASE;
 use crate::call::keyed::RECORD_GRACE;
 use crate::call::stream::{Sequence, last_frame};
 use crate::call::timeouts::LastTimeouts;
-use crate::call::{BodyId, Deadline, never_started, rejection};
+use crate::call::{BodyId, Deadline, rejection};
 use crate::config::{LEASE, TICK};
 use crate::event::{Effect, FencedReply, Port, RequestId};
 use crate::io::{Io, Signal};
@@ -307,20 +305,7 @@ impl Client {
     }
 
     pub fn reply(self, mut reply: Reply, valid_until: Instant, io: &mut Io) {
-        // A refusal promises that there was time to try elsewhere. A recorded one may not become
-        // another outcome, so it is left for the next request with its key.
-        if reply.kind() == OutcomeKind::Refusal && io.now >= self.deadline.at() {
-            let problem = match reply.ledger_status {
-                LedgerStatus::Unkeyed => never_started(),
-                _ => {
-                    reply.ledger_status = LedgerStatus::Undecided;
-                    Code::OutcomeUnavailable.because("the key's outcome came after the deadline")
-                }
-            };
-            reply.outcome = Outcome::Problem(Problem { executed: Executed::No, ..problem });
-            // No second clock has borne out a refusal's route.
-            (reply.generation, reply.side) = (None, None);
-        }
+        self.deadline.withhold_late_refusal(&mut reply, io.now);
         if let (Outcome::Problem(problem), LedgerStatus::Unkeyed) =
             (&mut reply.outcome, reply.ledger_status)
         {

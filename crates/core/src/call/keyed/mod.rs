@@ -605,8 +605,10 @@ impl KeyedCall {
         }
     }
 
-    fn reply(&mut self, reply: Reply, io: &mut Io) {
+    fn reply(&mut self, mut reply: Reply, io: &mut Io) {
         if std::mem::take(&mut self.awaited) {
+            // Its entry may not know the service's timeout.
+            self.deadline.withhold_late_refusal(&mut reply, io.now);
             let written = self.wrote.take().map(|it| it.written).unwrap_or_default();
             self.id.reply(reply, written, self.arrival, self.deadline, io);
         }
