@@ -7,6 +7,7 @@ use torpor_core::event::Event;
 use torpor_core::telemetry::calls::{Batch, Clock, History, Record, Survey};
 use torpor_core::telemetry::stored::{StoredLogs, Task, add_lines};
 use torpor_logs::{Bounds, Buffer, LogStore, Opening};
+use torpor_model::call::requests::Origin;
 use torpor_model::logs::CallOutput;
 use torpor_model::{Generation, MachineTime, Name, ServiceId};
 use torpor_state::map::NodeId;
@@ -66,6 +67,9 @@ impl World {
     }
 
     pub fn record_call(&mut self, node: NodeId, service: ServiceId, record: Record) {
+        if record.begun.origin == Origin::Job {
+            self.note_attempt(node, &service, record.detail.as_deref());
+        }
         let (mut batch, clocks) = (Batch::default(), self.both_clocks(node));
         batch.add(Some(service), record);
         let recorder = &mut self.process(node).recorder;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use torpor_core::config::{Bounds, TICK};
+use torpor_core::config::TICK;
 use torpor_core::event::Event;
 use torpor_state::DiskError;
 use torpor_state::disk::{Read, ReadId, Write};
@@ -20,6 +20,8 @@ const CACHED_TIME: Duration = us(200);
 
 /// After the faults. A round trip for each of thousands of rows would take longer than the audit waits.
 const TINY_PIECES_LAST: Duration = secs(5);
+/// From then on. A snapshot still has many pieces.
+const PIECE_BYTES_MIN: usize = 2000;
 
 /// The replicas of a group use both of the store's ways, so a difference between those shows.
 fn works_at_once(node: NodeId) -> bool {
@@ -79,7 +81,7 @@ impl World {
             && self.winding_down
             && self.faults.ended.is_some_and(|ended| self.now > ended + TINY_PIECES_LAST)
         {
-            *bytes_max = Bounds::new(1, 1).chunk_bytes;
+            *bytes_max = PIECE_BYTES_MIN.max(*bytes_max);
         }
         if let Read::Snapshot { .. } | Read::Changes { .. } = read {
             before = self.queue_for_snapshots(node, before);

@@ -52,6 +52,8 @@ pub struct Jobs {
     open: BTreeMap<RequestId, (NodeId, Then<Result<JobId, Problem>>)>,
     /// A recovery may have taken any job back to an earlier state.
     is_after_loss: bool,
+    /// The services whose latest attempt was refused by a tiny entry, and when.
+    refused_by_entry: BTreeMap<ServiceId, Instant>,
 }
 
 #[derive(Clone, Debug)]

@@ -30,7 +30,7 @@ pub struct Begun {
     pub trace: Option<TraceParent>,
     /// Its driver found its service by a copy of a name lease.
     pub(super) is_by_domain: bool,
-    origin: Origin,
+    pub origin: Origin,
     method: SmolStr,
     pub path: SmolStr,
 }
@@ -42,7 +42,7 @@ pub struct Record {
     pub(super) id: CallUid,
     pub(super) kind: Kind,
     outcome: Option<OutcomeKind>,
-    detail: Option<Box<str>>,
+    pub detail: Option<Box<str>>,
     replayed: bool,
     pub(super) total_us: u64,
     parts: Parts,

@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use torpor_check::history::{Action, Change, ChangeResult, Record};
-use torpor_core::config::Bounds;
 use torpor_core::control::{ControlReply, ControlRequest, TenantReply, TenantRequest};
 use torpor_model::call::job::{JobId, JobOp, JobReply, JobSettings, JobState, JobStatus};
+use torpor_model::overload::Overload;
 use torpor_model::tenant::TenantState;
-use torpor_model::{Code, Instant, ServiceId};
+use torpor_model::{Code, Instant, Problem, ServiceId};
+use torpor_state::map::NodeId;
 
 use super::{Job, JobRun, access, job_reply};
 use crate::audit::RECOVERY;
@@ -24,6 +25,8 @@ const PAGE_JOBS: usize = 25;
 const CLOCK_ERROR: Duration = ms(5);
 /// A job that is due later than this was dated by wrong clocks.
 const DUE_WITHIN: Duration = secs(60);
+/// A service whose attempt was refused pauses for a second at most.
+const RETRIED_WITHIN: Duration = secs(2);
 
 type Listing = BTreeMap<JobId, JobStatus>;
 
@@ -62,6 +65,7 @@ impl World {
             self.deploy(service, None)?;
         }
         let (mut last, mut changed_at) = (Listing::new(), self.now);
+        let patience = RECOVERY + self.setup.workload.timeout;
         loop {
             let Some(listing) = self.list_jobs(service)? else { return Ok(None) };
             let (now_ms, jumped) = (true_unix_ms(self.now), self.has_a_clock_jumped());
@@ -84,10 +88,11 @@ impl World {
                         .map(|it| (it.id, it.attempts - u32::from(it.state == JobState::Running))),
                 )
             };
-            changed_at = changed_at.max(self.last_start_beside_a_tiny_entry(service));
             if progress(&listing) != progress(&last) || first.due_unix_ms > now_ms {
                 changed_at = self.now;
-            } else if self.now > changed_at + RECOVERY + self.setup.workload.timeout {
+            } else if self.now > changed_at + patience
+                && !self.waits_at_a_tiny_entry(service, patience)
+            {
                 return Err(failure("JobStuck", format_args!("{service} still has {first:?}")));
             }
             last = listing;
@@ -95,15 +100,24 @@ impl World {
         }
     }
 
-    /// Jobs take turns at the cells. An entry with no more room for calls than it has cells refuses them before that,
-    /// for as long as other services' jobs fill it. No real node has such bounds.
-    fn last_start_beside_a_tiny_entry(&self, service: &ServiceId) -> Instant {
-        let is_tiny = |it: &Bounds| it.calls <= usize::from(it.hosts) * it.cells_per_host as usize;
-        if !self.setup.bounds.iter().any(is_tiny) {
-            return Instant(0);
-        }
-        let others = self.clients.jobs.all.iter().filter(|it| it.draft.service != *service);
-        others.filter_map(|it| it.runs.last()).map(|it| it.start).max().unwrap_or_default()
+    /// An attempt has ended at `node`, with this detail if it has a problem.
+    pub fn note_attempt(&mut self, node: NodeId, service: &ServiceId, detail: Option<&str>) {
+        let bounds = self.setup.bounds[usize::from(node.0) - 1];
+        let is_tiny = bounds.calls <= usize::from(bounds.hosts) * bounds.cells_per_host as usize;
+        let refused = &mut self.clients.jobs.refused_by_entry;
+        match is_tiny && detail.is_some_and(|it| Problem::from(Overload::InFlight).detail == it) {
+            true => refused.insert(service.clone(), self.now),
+            false => refused.remove(service),
+        };
+    }
+
+    /// Jobs take turns at the cells. An entry with no more room for calls than it has cells refuses them before
+    /// that, for as long as other services' jobs fill it. No real node has such bounds.
+    fn waits_at_a_tiny_entry(&self, service: &ServiceId, patience: Duration) -> bool {
+        let jobs = &self.clients.jobs;
+        let others = jobs.all.iter().filter(|it| it.draft.service != *service);
+        jobs.refused_by_entry.get(service).is_some_and(|at| self.now - *at < RETRIED_WITHIN)
+            && others.filter_map(|it| it.runs.last()).any(|it| self.now - it.start < patience)
     }
 
     pub fn has_a_clock_jumped(&self) -> bool {
