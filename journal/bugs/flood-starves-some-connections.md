@@ -9,3 +9,5 @@
 **Fix.** Over HTTP/2 the reader has a buffer of its own, on the stack. The screen copied those bytes anyway.
 
 **Test.** `refusals_come_in_batches_however_little_is_left_of_hypers_buffer`.
+
+**Open.** On a starved machine, 0.6.0 still answered up to 0.1% of such a flood late, and [more than 0.5.0 did](../release-checks.md#the-scripts-of-earlier-bugs). That is not traced, and has no test.
