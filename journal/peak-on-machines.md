@@ -58,8 +58,8 @@ By the map, 93% of the failures at the peak were late successes, and the slowest
 
 What it does show:
 
-- **A flood can leave the cluster down.** In the 5 s after 900,000 calls a second by the map, 62% still failed, half of them as `route_unavailable`. The tunnels' queues were full, and the ends of the nodes' logs are mostly `LinkLost`. We infer that leases lapsed behind those queues. Sixty machines recovered at once. It is not traced, and we did not see when it ended.
-- **Sick nodes are the normal state.** Some failed `/readyz` for minutes in an idle cluster, one for lost packets with a delay of 6 ms against its peers' 3. That threshold may be too fine.
+- **A flood can leave the cluster down.** In the 5 s after 900,000 calls a second by the map, 62% still failed, half of them as `route_unavailable`. The tunnels' queues were full, and the ends of the nodes' logs are mostly `LinkLost`. We infer that leases lapsed behind those queues. Sixty machines recovered at once. We did not see when it ended. [A later run](#after-a-jam) repeats it.
+- **Sick nodes are the normal state.** Some failed `/readyz` for minutes in an idle cluster, one for lost packets with a delay of 6 ms against its peers' 3. We took the threshold for too fine, [wrongly](#sick-nodes).
 - **The balancer now does avoid slow nodes.** The slowest tenth got a third to two thirds of the usual calls, where on 60 machines they had got three quarters and more.
 - The load tool judged 1.2 million answers late by the map and 0.5 million at random entries, of 21 million each. It cannot tell the load machines' own tunnels from the nodes'.
 
@@ -76,3 +76,83 @@ Next time, play the floor first, and give the machines back if it fails.
 3. Is the cluster well in the 20 s after a threefold flood? And with three nodes on each machine, which dial about as much as one of 400, how soon is it well after all links have ended at once?
 
 Sixty is the smallest size that has shown the late answers.
+
+The machines and the load were as before, and we held them for 50 minutes. The builds took turns twice, beginning with the new one, and each cell lists its runs in order.
+The new build has the product code of `36c913b4`, and a [window for dials](#after-a-jam) that was not kept. The floor now played first, and answered every call in time before all four runs.
+
+| | 0.5.0 | The new build |
+|---|---|---|
+| Stolen at the peak by the map, % of a core | 13; 33 | 17; 20 |
+| The same at random entries | 16; 39 | 13; 20 |
+| The floor's wake p99 with no hop, ms | 29; 30 | 38; 32 |
+| With one hop | 62; 81 | 40; 130 |
+| By the map at the peak: good, % | 99.968; 99.67 | 99.998; 100 |
+| Its wake p50, ms | 6.7; 14 | 9.5; 10 |
+| Its wake p99, ms | 76; 279 | 91; 91 |
+| Its storm of 7,136: good, % | 100; 100 | 100; 100 |
+| Twice the peak by the map: good, % | 99.2; 94.2 | 98.5; 99.8 |
+| Three times | 91.8; 83.8 | 92.3; 93.9 |
+| The 5 s after that | 99.66; 98.8 | 99.82; 99.91 |
+| The next 15 s | 100; 99.72 | 100; 100 |
+| At random entries: good, % | 100; 99.04 | 99.996; 99.55 |
+| Their wake p99, ms | 99; ∞ | 181; 362 |
+| Their storm: good, % | 100; 98.1 | 99.4; 98.9 |
+| Twice the peak at random entries: good, % | 92.5; 82.2 | 92.5; 93.8 |
+| Three times | 64.8; 57.7 | 74.5; 71.0 |
+| The 5 s after that | 98.4; 97.8 | 98.4; 97.4 |
+| The next 15 s | 99.89; 98.7 | 99.96; 99.92 |
+| Late answers of 3.9 million, by the map | 629; 3,119 | 148; 136 |
+| At random entries | 100; 6,925 | 1,195; 5,020 |
+
+No answer was wrong, and the audits found every service. The second run of 0.5.0 lost about twice the time of the others, so only the first pair compares fairly.
+
+- **By the map, 99.99% is met in both runs.** The wake p99 is 2.4 and 2.8 times the floor's, where the target is 1.2. In the first pair it is no better than that of 0.5.0, so the earlier gain did not show again.
+- **At random entries the new build has the longer tail** in the first pair, and its storm misses 99.9% in both runs.
+- **Hurried calls have not ended the late answers.** The first pair still has 12 times those of 0.5.0, for a seventh more successes at three times the peak. A sample of 30 took 1.07 to 1.34 s, and 13 of those were successes. We did not trace their waits.
+- **The cluster recovers from the flood at once,** as it did before on 60 machines.
+
+### A frozen node, and a power cut
+
+One run of the new build at the peak. Three load machines went by the map, and three chose random entries, also dead ones.
+One node was frozen for 10 s. Then the 20 machines of one zone were cut off, lost their unsynced writes, and started again 19 s later.
+
+| Good calls at the entries with no fault, % | By the map | Random entries |
+|---|---|---|
+| During the freeze | 100 | 99.998 |
+| While the zone was down | 99.95 | 99.65 |
+| In the 8 s of its return | 99.993 | 99.93 |
+
+- By the map, calls went to the frozen node for 4 s, and to the dead zone for 4 s. Those failed, which was 0.8% and a third of all calls meanwhile.
+- Four in five of the other failures at random entries came in the first 2 s of the power cut.
+- **The returning nodes refused a tenth of their calls by the map,** nearly all in 2 s, which cost 7% of all calls then. We infer that they are ready before they can take a full share with cold caches.
+- No answer was wrong, and the audit found every service. The load tool reported 37,493 missing and 609 late answers, and no other broken promise. Every call with no answer had entered in the dead zone, and the tool excuses that only for a kill of its own.
+
+### After a jam
+
+The run on 400 machines failed 62% of its calls in the 5 s after a flood. To end all links as that flood did, each of the 60 machines ran three nodes, which took 30,600 calls a second together.
+A *jam* lasted 6 s. The first delayed all that a machine sent by 1.2 s, and the second capped each machine at 1 Mbit/s. Each build ran once.
+
+| Good calls in each second after the jam, % | After the delay | Of those 5 s | After the cap | Of those 5 s |
+|---|---|---|---|---|
+| `36c913b4` | 0, 7, 41, 71, 87 | 41 | 0, 0, 20, 62, 77 | 32 |
+| With a window for dials | 0, 25, 54, 72, 89 | 48 | 0, 2, 34, 57, 71 | 33 |
+| With links that wait 30 s, and no window | 3, 53, 77, 92, 99 | 65 | 0, 3, 42, 67, 80 | 38 |
+
+The runs' seconds are aligned by the jam's start, to within half a second. That is about the whole gain of the second row.
+
+**The first row repeats the run on 400 machines:** 59% failed, mostly as `route_unavailable`. The logs give the order:
+
+1. Within 3 s of the jam's start, 18,000 of the 32,220 ends of links were lost. On local processes behind one slow queue, four in five ended as TCP had no acknowledgment for 2 s.
+2. No link returned during the jam, as an attempt to connect lasts 500 ms. Nearly all returned in the 2 s after it.
+3. `route_unavailable` then faded within 2 s, and `overloaded` in 2 s more. After the cap, a few calls in a hundred were late for another 8 s.
+
+**We had guessed wrong that reconnecting keeps the overload going.** The cluster came back by itself each time. So the window, which let a node await only 16 first answers from peers outside its pool, was not kept.
+A real flood on 400 machines may still differ, as these jams ended at once.
+
+Links that outlive the jam gain about 1.5 s after the delay, and under one after the cap. That was not kept either: after a real partition, TCP's backoff would then delay the recovery.
+Dialling a new session while the old one stays open could have both, and is not built. Leases and the refusals after them take the other 3 s, and we did not trace those.
+
+### Sick nodes
+
+The threshold is not too fine. A delay of 6 ms against the peers' 3 is far below the bound of 19 ms, so that node must have been in a probation, which lasts up to 320 s.
+Here, the two runs had 4 and 16 sicknesses, and the second had seven on one machine. Nothing was changed.

@@ -62,6 +62,18 @@ A machine with a load average of 100 gave p99s of 2 to 30 ms for one build. So t
 
 So it keeps 82% of the saved ticks in the first load and 45% in the second. The model never gave 16 ms: a caller above its share had a p99 of 9 to 10 ms with all three rules.
 
+We then timed the three builds on six quieter machines, with one cell host, eight busy tenants and 300 quick calls for each figure. Each cell has the medians of the six p50s and p99s, and the worst p99, in ms.
+
+| Beside calls of | The quick calls | 0.5.0 | Short from 10 ms | Short from 2 ms |
+|---|---|---|---|---|
+| 9 ms | Without a pause | 0.9; 2.3; 6.2 | 1.9; 5.4; 10 | 1.0; 4.5; 8.2 |
+| | 5 ms apart | 1.3; 2.8; 8.5 | 2.5; 6.4; 8.3 | 1.5; 4.8; 8.4 |
+| 1.5 ms | Without a pause | 1.4; 3.7; 8.8 | 2.2; 6.0; 11 | 2.2; 6.3; 18 |
+| | 5 ms apart | 1.6; 5.8; 9.4 | 2.6; 6.7; 10 | 2.5; 7.4; 13 |
+
+So beside calls of 9 ms the median is back, and the p99 is under 5 ms. But it stays about 2 ms above that of 0.5.0 in every row, as a quick call can still wait behind a first slice of 2 ms.
+The 16 ms did not show again with the long slices, so much of it may have been that busy machine.
+
 ## What failed
 
 | Idea | Result |
