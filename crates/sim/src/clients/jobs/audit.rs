@@ -88,11 +88,12 @@ impl World {
                         .map(|it| (it.id, it.attempts - u32::from(it.state == JobState::Running))),
                 )
             };
-            if progress(&listing) != progress(&last) || first.due_unix_ms > now_ms {
-                changed_at = self.now;
-            } else if self.now > changed_at + patience
-                && !self.waits_at_a_tiny_entry(service, patience)
+            if progress(&listing) != progress(&last)
+                || first.due_unix_ms > now_ms
+                || self.waits_at_a_tiny_entry(service, patience)
             {
+                changed_at = self.now;
+            } else if self.now > changed_at + patience {
                 return Err(failure("JobStuck", format_args!("{service} still has {first:?}")));
             }
             last = listing;
