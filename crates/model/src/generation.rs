@@ -93,6 +93,14 @@ pub struct Canary {
 }
 
 impl Release {
+    /// With a random number after it, this is the only route of a service whose data a restore is filling.
+    pub const FILLING_PREFIX: &str = "/torpor-restoring-";
+
+    /// Such a release takes no call, and ends the connections that the service had.
+    pub fn is_filling(&self) -> bool {
+        matches!(&self.stable.routes[..], [it] if it.prefix.starts_with(Self::FILLING_PREFIX))
+    }
+
     /// The lot that no canary takes.
     pub const STABLE_LOT: u64 = 99;
     /// One for the canary, if there is any, and one for the stable revision.

@@ -552,6 +552,11 @@ impl Subscribers {
         let (up_to, closure) = match found {
             _ if self.planted.has(Bug::SocketOutlivesService) => return true,
             ShardResponse::Route(Some(it)) if it.cause == Cause::Hold => (ALL, Closure::SUSPENDED),
+            ShardResponse::Route(Some(it))
+                if it.release.as_ref().is_some_and(|it| it.is_filling()) =>
+            {
+                (it.generation, Closure::DELETED)
+            }
             ShardResponse::Route(Some(it)) if it.release.is_some() => {
                 self.services
                     .entry(service.clone())

@@ -25,8 +25,6 @@ use crate::settings::Settings;
 use crate::verbs::cluster::backup::location;
 use crate::{bare, output};
 
-/// A random number follows it.
-const FILLING_PREFIX: &str = "/torpor-restoring-";
 const RUN_AGAIN: &str = "Once that is put right, run the command again to restore the rest.";
 
 #[derive(clap::Args)]
@@ -236,9 +234,7 @@ impl Restore<'_> {
     ) -> anyhow::Result<Restored> {
         let id = &ServiceId { tenant: self.target.clone(), service: saved.id.service.clone() };
         let (live, replaces) = (self.client.live(id, None).await?, self.arguments.replace);
-        let is_filling =
-            |it: &Release| it.stable.routes.iter().all(|it| it.prefix.starts_with(FILLING_PREFIX));
-        if live.as_ref().is_some_and(|(_, it)| !replaces && !is_filling(it)) {
+        if live.as_ref().is_some_and(|(_, it)| !replaces && !it.is_filling()) {
             if self.arguments.service.is_some() {
                 let advice = "--replace erases its data and history, and --as NAME leaves it alone";
                 bail!(Exit::Conflict.because(format_args!("{id} exists: {advice}")));
@@ -303,7 +299,7 @@ impl Steps<'_> {
         for revision in whole.revisions() {
             restore.upload(id, shard, revision).await?;
         }
-        let prefix = format!("{FILLING_PREFIX}{:032x}", rand::random::<u128>());
+        let prefix = format!("{}{:032x}", Release::FILLING_PREFIX, rand::random::<u128>());
         let routes = vec![Route { prefix, ..whole.stable.routes[0].clone() }];
         let stable = Revision { routes, schedules: Vec::new(), jobs: None, ..whole.stable.clone() };
         let mut filling = Release { stable, canary: None };
@@ -335,7 +331,16 @@ impl Steps<'_> {
                 .await?;
             restored.values += entries.len() as u64;
         }
-        self.step(whole).await?;
+        if let Err(error) = self.step(whole).await {
+            let stable = Release { stable: whole.stable.clone(), canary: None };
+            if whole.canary.is_some() && self.step(&stable).await.is_ok() {
+                exit::took_partial_effect(format_args!(
+                    "{id} is restored without its canary. Run the command again for the other services."
+                ));
+                client.prune(id, NonZeroU32::MIN).await?;
+            }
+            return Err(error);
+        }
         // The code that it had counts as storage until then.
         client.prune(id, NonZeroU32::MIN).await?;
         if client.get::<GenerationRecord>(service_path(id)).await?.cause == Cause::Hold {

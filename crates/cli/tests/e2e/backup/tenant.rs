@@ -183,6 +183,20 @@ fn a_replacement_that_fails_and_is_run_again_keeps_a_hold() {
     cluster.call(0, "app", "/").send().problem(403, "tenant_suspended");
 }
 
+#[test]
+fn a_canary_that_cannot_deploy_leaves_the_stable_revision_serving() {
+    let cluster = Cluster::start(1);
+    cluster.deploy("app", CAPABLE, &format!("limits.timeout = '5s'\n{STORES}"));
+    guest(&cluster, 0, "app", "kv default set k\nsaved");
+    cluster.manifest("app", CAPABLE, &format!("limits.timeout = '20s'\n{STORES}"));
+    cluster.change(&["deploy", "--canary", "10"]);
+    cluster.cli(&["cluster", "backup", "saved"]).ok();
+    cluster.cli(&["tenant", "quota", "--max-timeout", "10s"]).ok();
+    restore(&cluster, &["--service", "app", "--replace"]).fails(5, "without its canary");
+    assert!(release(&cluster, "default", "app")["canary"].is_null());
+    assert_eq!(guest(&cluster, 0, "app", "kv default get k"), "saved");
+}
+
 /// Replaces `app` through a proxy, and kills the command once the node has answered so many of its changes.
 /// Returns whether it had not ended by then.
 fn is_killed_after(cluster: &Cluster, changes: usize) -> bool {

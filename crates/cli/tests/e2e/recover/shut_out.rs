@@ -111,9 +111,14 @@ fn a_node_that_is_recovered_only_to_read_it_does_not_shut_the_cluster_out() {
     cluster.kill(1);
     let path = cluster.path(".torpor/n2.toml");
     let config = torpor_server::NodeConfig::load(&path).unwrap();
+    let mark = config.data.join("reading-copy");
     torpor_server::NodeConfig { drill: true, ..config }.save(&path).unwrap();
     start_again(&mut cluster, 1);
+    let mistyped = ["cluster", "recover", "--to-read", "--server", &copy, "--confirm", "wrong"];
+    cluster.cli(&mistyped).fails(4, "not the code of the plan");
+    assert!(!mark.exists());
     recover(&cluster, &["--to-read", "--server", &copy]);
+    assert!(mark.exists());
 
     // A node asks all others for their notices before it serves.
     for node in [1, 2, 1] {

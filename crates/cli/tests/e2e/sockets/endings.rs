@@ -95,6 +95,21 @@ fn a_suspension_a_hold_a_deletion_and_a_domains_move_close_idle_connections() {
     assert_eq!(bystander.ask("hi"), "hi");
 }
 
+#[test]
+fn a_restore_that_erases_a_service_closes_its_connections() {
+    let cluster = crate::harness::Cluster::start(1);
+    cluster.deploy("chat", GUEST, &format!("{TAKES}capabilities.key_value_stores = ['default']"));
+    cluster.cli(&["kv", "put", "chat", "k", "--value", &"v".repeat(20_000)]).ok();
+    cluster.cli(&["cluster", "backup", "saved"]).ok();
+    let mut subscribed = open(&cluster, 0, "/ws/a");
+    assert_eq!(subscribed.ask("hi"), "hi");
+    // The quota stops it after the erasure.
+    cluster.cli(&["tenant", "quota", "--key-value", "10KiB"]).ok();
+    let restore = ["tenant", "restore", "saved", "default", "--service", "chat", "--replace"];
+    cluster.cli(&restore).fails(5, "quota_exceeded");
+    assert_eq!(subscribed.next(), Err(1001));
+}
+
 fn assert_spread(clients: Vec<Client>) {
     let ends = std::thread::scope(|scope| {
         let wait = |mut it: Client| scope.spawn(move || (it.next(), Instant::now()));

@@ -36,7 +36,8 @@ impl Leader {
             self.relay.epoch_raised(epoch);
         }
         if let Some((id, route)) = &applied.route
-            && (route.release.is_none() || route.cause == Cause::Hold)
+            && (route.release.as_ref().is_none_or(|it| it.is_filling())
+                || route.cause == Cause::Hold)
         {
             self.relay.recheck(&id.tenant, Some(&id.service));
         }

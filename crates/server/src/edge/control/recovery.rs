@@ -54,7 +54,7 @@ impl NewestBackup {
 
 impl ControlEdge {
     /// No node that others count on, or whose schedules would fire, may become a reading copy.
-    async fn prepare_to_read(&self, is_confirmed: bool) -> Result<(), Problem> {
+    fn check_may_read(&self) -> Result<(), Problem> {
         let links = &self.watched.links;
         let obstacle = match () {
             _ if !links.is_shut_out() && !links.notices.is_reading_copy() => "is not shut out",
@@ -62,15 +62,37 @@ impl ControlEdge {
                 "would fire its schedules: start it with `drill = true` in its file"
             }
             _ if links.peers_linked() > 0 => "has links to other nodes: stop those",
-            _ if !is_confirmed => return Ok(()),
-            _ => {
-                let failed = |cause| Code::ShardUnavailable.because(format_args!("{cause:#}"));
-                return links.become_reading_copy().await.map_err(failed);
-            }
+            _ => return Ok(()),
         };
         let name = &self.health.name;
         Err(Code::Conflict
             .because(format_args!("{name} cannot be recovered to read it, as it {obstacle}")))
+    }
+
+    /// The mark is for good, so only the plan's code makes it. A notice with another code is dropped.
+    async fn prepare_to_read<'a>(
+        &self,
+        body: &mut RecoverBody,
+        unix_ms: u64,
+        seat: ControlSeat<'a>,
+    ) -> Result<ControlSeat<'a>, Problem> {
+        self.check_may_read()?;
+        let (Some(code), Some(notice)) = (body.confirm.clone(), body.notice.take()) else {
+            return Ok(seat);
+        };
+        let (steps, unconfirmed) = (seat.steps(), RecoverBody { confirm: None, ..body.clone() });
+        let request = ControlRequest::Recover { body: unconfirmed, unix_ms };
+        let ControlReply::Recovery(plan) = seat.ask(request, None).await? else {
+            unreachable!("a recovery gets its plan");
+        };
+        let seat = steps.seat()?;
+        if plan.notice.is_some() && code.eq_ignore_ascii_case(&plan.code) {
+            self.check_may_read()?;
+            let failed = |cause| Code::ShardUnavailable.because(format_args!("{cause:#}"));
+            self.watched.links.become_reading_copy().await.map_err(failed)?;
+            body.notice = Some(notice);
+        }
+        Ok(seat)
     }
 
     pub(super) async fn recovery(
@@ -87,9 +109,10 @@ impl ControlEdge {
         };
         match route {
             RecoveryRoute::Recover => {
-                let body: RecoverBody = parse::settings(&body)?;
+                let mut body: RecoverBody = parse::settings(&body)?;
+                let unix_ms = body.unix_ms.unwrap_or_else(unix_ms).min(UNIX_SECONDS_MAX * 1000);
                 if body.to_read {
-                    self.prepare_to_read(body.confirm.is_some()).await?;
+                    seat = self.prepare_to_read(&mut body, unix_ms, seat).await?;
                 }
                 if body.notice.as_ref().is_some_and(|it| !self.watched.links.notices.is_genuine(it))
                 {
@@ -98,7 +121,6 @@ impl ControlEdge {
                          secrets, as they were when the node last took part in a rotation",
                     ));
                 }
-                let unix_ms = body.unix_ms.unwrap_or_else(unix_ms).min(UNIX_SECONDS_MAX * 1000);
                 let request = ControlRequest::Recover { body, unix_ms };
                 Ok(render::reply(seat.ask(request, None).await?, None, &http::Method::POST))
             }
