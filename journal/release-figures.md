@@ -2,7 +2,7 @@
 
 [Performance](../docs/performance.md) has the tables. This file has every run, and what went wrong in taking them.
 *Old* is 0.5.0 (`994fd73c`). Each benchmark had a fresh virtual machine with 32 AMD EPYC cores, 128 GiB and Linux 6.18. Both builds had the new load tool.
-Parts ran side by side, each on its own cores and in its own network namespace. They shared the disk and the caches.
+Parts ran side by side, each on its own cores and in its own network namespace. They shared the disk and the caches. In `plain` and `warm`, one `versus` command had `--torpor` for each build.
 
 ## The first benchmark: `d3b0bae6`
 
@@ -128,3 +128,161 @@ All six ran at once, in pairs on eight cores, beside builds and deploys. So only
 | New | 217, 222, 235 | 501 | 190.8 | 3,502.4 | 1,519.1 |
 | New | 217, 222, 232 | 510 | 154.8 | 4,121.3 | 1,666.3 |
 | New | 217, 222, 236 | 505 | 201.5 | 4,116.0 | 1,578.0 |
+
+## The second benchmark: `97296234`
+
+The loads had half the size, as `scripts/figures` now has them. The parts ran in this order, and those in one row ran side by side.
+
+| Runs | Parts, with their cores |
+|---|---|
+| 1 | The deploys for the loads, beside `waiting` (8 to 31) and the build of `wasmtime` 48.0.8 |
+| 3, in turn with the next row | The old build's `mix` without `hot` (0 to 5); `workerd` (6 to 11); the old `busy` (12 to 19); `overload`, old and then new (20 to 31) |
+| 3 | The new `mix` (0 to 5); `pushpin`, then `plain` (6 to 11); the new `busy` (12 to 19); `noisy` (20 to 31) |
+| 3 | `sick10` (14 to 23) and `sick5` (24 to 31), then `warm` (14 to 31). One run of `backup` (0 to 13) went on throughout. |
+| 1 or 2 | `jobs`, `publish`, `backlog`, `wake`, `idle` and `background`, each alone |
+
+**What went wrong.**
+
+- `waiting` did not end within the 500 s that we allowed, nor `backup` within 490 s. The load tool prints its figures only at its end, so we have none, and do not know how far they got.
+- No time was left for `storm`, for 100,000 JavaScript services, or for third runs of the last row.
+- In the third round, the machine's cores waited 116 s for their host in the old build's turn and 67 s in the new one's. They waited 59 s in `idle`, and at most 9 s in any other run.
+
+**What failed.** None of this is traced.
+
+- At ten times its capacity with trivial guests, the new build answered calls late in two runs of three. The checker counted 6,515 and 63,048 as broken promises. The old build had none.
+- `busy` had 28 late answers with the hop in the new build's third run.
+- `idle` held its connections, and then failed its check of each with "the connection has ended". We do not know how many had ended, or who closed them.
+
+### The loads
+
+```text
+old deployed 6000 apps and 4000 stand-ins in 188s, with 1547s of CPU and 12.8 GiB of disk
+new deployed 6000 apps and 4000 stand-ins in 370s, with 1950s of CPU and 2.7 GiB of disk
+```
+
+Each group has calls a second for each core, ms of CPU a call, the wakes' p50 and p99 in ms, the share that was refused, and GiB.
+
+```text
+old waking: 183 5.27 11.5 246.1 0% 2.4 | 165 5.89 10.5 545.5 0.23% 2.4 | 140 6.77 10.2 99.1 0% 2.5
+new waking: 519 1.85 6.7 276.5 0.38% 8.3 | 477 2.01 5.1 52.1 0% 8.3 | 390 2.36 5.3 42.2 0% 8.4
+old settled: 241 4.12 13.2 741.2 1.40% 2.4 | 230 4.31 8.9 145.2 0% 2.4 | 199 4.95 11.3 245.6 0% 2.3
+new settled: 744 1.33 4.9 59.7 0% 7.8 | 709 1.39 4.6 22.7 0% 7.9 | 590 1.66 4.5 33.7 0% 7.7, not steady
+new hot: 832 1.20 - - - 1.9 | 691 1.44 - - - 1.9 | 920 1.08 - - - 1.8
+new waking JavaScript: 528 1.83 5.6 78.1 0% 7.9 | 453 2.11 6.0 63.0 0% 7.8 | 370 2.50 7.5 70.0 0% 7.8
+workerd, keeping 3100 of 3850: 841 1.17 79.8 391.8 0% 13.3 | 791 1.24 75.9 1393.5 0% 13.2 | 769 1.28 126.0 1172.5 0% 13.6
+```
+
+### `plain` and `warm`
+
+Thousands of calls a second, and µs of CPU for each. `serve` is `wasmtime serve` with fresh instances, with and without its scan of pages. The median of the 24 pairs of `plain` is 1.055 times the CPU, and the new build took more in 17. The two builds' own medians are equal, at 56 µs.
+
+```text
+old 35.6/47.0 34.3/47.4 25.4/65.7 33.2/51.0 37.6/43.5 35.6/46.8 37.0/43.9 39.8/42.2
+new 32.1/49.4 34.6/46.5 30.5/54.7 32.4/48.3 33.4/48.6 28.9/56.2 35.5/44.7 35.2/45.6
+old 30.1/58.0 30.2/56.1 28.8/57.8 30.9/58.8 30.6/54.7 33.6/50.1 33.3/50.6 34.4/48.9
+new 25.4/64.4 32.5/49.8 25.2/63.3 24.0/64.1 28.4/57.3 30.2/52.2 30.3/53.6 29.4/56.1
+old 21.0/74.7 20.9/73.6 29.4/57.3 27.4/62.1 27.6/64.6 25.9/65.7 24.7/68.3 30.3/56.4
+new 23.1/70.0 23.3/69.4 23.5/69.1 25.5/63.2 19.1/80.6 20.7/74.4 31.6/55.1 24.8/62.8
+
+hello, 2 cores: old 28.6/57.3 new 27.1/58.6 serve 15.8/126.3 13.7/145.5 reused 34.7/57.4
+hello, 2 cores: old 30.7/50.8 new 31.6/52.2 serve 14.1/141.1 13.1/152.3 reused 35.9/55.4
+hello, 2 cores: old 24.3/68.0 new 31.1/51.5 serve 14.6/136.9 14.7/135.8 reused 44.5/44.3
+hello, 8 cores: old 102.2/71.7 new 95.9/76.1 serve 54.5/144.9 48.3/164.9 reused 143.9/53.7
+hello, 8 cores: old 106.1/69.3 new 92.6/78.1 serve 53.7/148.1 46.0/172.0 reused 150.3/51.9
+hello, 8 cores: old 103.1/68.8 new 108.7/67.1 serve 57.1/138.5 49.7/159.9 reused 149.7/51.0
+axum, 2 cores: old 26.6/72.5 new 24.3/78.7 serve 12.2/162.6 9.3/214.8 reused 22.3/89.2
+axum, 2 cores: old 23.7/79.6 new 18.3/100.8 serve 10.5/190.9 10.1/199.1 reused 22.7/87.5
+axum, 2 cores: old 25.6/76.2 new 27.5/69.6 serve 10.5/190.1 11.0/181.2 reused 19.4/102.9
+axum, 8 cores: old 82.5/90.6 new 67.9/112.1 serve 43.8/180.9 41.2/194.1 reused 90.6/87.3
+axum, 8 cores: old 71.5/105.3 new 61.6/124.9 serve 41.3/192.5 37.7/211.2 reused 85.5/92.7
+axum, 8 cores: old 72.2/104.0 new 85.5/88.9 serve 43.3/183.6 38.7/205.8 reused 94.3/82.3
+```
+
+### `wake`
+
+The capacity, and the wakes' p50, p99 and p99.9 in ms at each share of it. Every wake succeeded.
+
+```text
+old 139065/s; 70%: 0.97 2.3 13.3; 35%: 1.25 2.7 3.6; 1%: 0.82 2.3 3.7
+new 98299/s; 70%: 1.29 3.6 5.7; 35%: 1.16 2.7 4.9; 1%: 0.79 3.8 25.6
+old 110934/s; 70%: 1.46 3.4 9.4; 35%: 1.45 3.6 22.9; 1%: 0.91 4.4 33.2
+new 95526/s; 70%: 1.43 3.6 8.8; 35%: 1.78 4.1 6.2; 1%: 0.99 3.6 21.9
+```
+
+### `busy`
+
+Wakes' p50/p99 in ms. By the map there were 17,503 calls, and with the hop 35,042, whose p99 was always infinite.
+
+| Build | Busy: the floor, with no hop and one | By the map, and µs a call | The hop at twice the rate: failed, p50 | Weak: the floor | By the map, and µs a call |
+|---|---|---|---|---|---|
+| Old | 1.6/24, 5.4/49 | 5.8/61, 880 | 8,875, 73 | 1.6/56, 5.5/128 | 6.0/167, 893 |
+| New | 1.6/25, 5.0/56 | 5.5/43, 919 | 4,883, 97 | 1.6/42, 4.9/106 | 5.0/67, 895 |
+| Old | 1.6/25, 5.8/55 | 5.9/59, 909 | 14,581, 81 | 1.6/60, 5.0/130 | 5.5/129, 838 |
+| New | 1.6/21, 5.0/60 | 6.3/49, 958 | 10,589, 150 | 1.6/59, 5.2/104 | 5.4/83, 972 |
+| Old | 1.6/23, 10.7/63 | 8.3/75, 975 | 21,861, 93 | 2.4/94, 14.2/153 | 12.1/∞ with 200 failed, 1,021 |
+| New | 1.6/22, 7.1/59 | 12.2/192, 1,118 | 19,152, 157 | 1.6/82, 10.5/167 | 9.0/121, 1,083 |
+
+### `overload`
+
+Each group has the capacity, the worst second's share of the best, the successes' p99 with and without the first second, the refusals' p50/p99, late answers, and the seconds until service was normal.
+
+```text
+old 1 ms, 3 times: 1462 96% 90,85 1/82 0 2.5 | 1402 93% 90,87 1/79 0 0.25 | 1442 97% 92,88 1/74 0 4
+new 1 ms, 3 times: 1562 96% 373,60 1/64 0 2.25 | 1514 92% 400,62 1/64 0 2.25 | 1420 97% 401,61 1/65 0 2.75
+old 1 ms, 10 times: 1462 93% 91,89 1/46 0 3.75 | 1402 93% 89,88 1/30 0 3.75 | 1442 87% 93,92 1/28 0 4
+new 1 ms, 10 times: 1562 96% 450,61 1/62 0 0.25 | 1514 97% 454,62 1/63 0 0.25 | 1420 97% 448,62 1/63 0 3.75
+old trivial, 3 times: 31442 75% 164,135 3/30 0 1.5 | 27902 71% 140,119 3/42 0 1 | 19500 76% 144,115 4/93 0 0.75
+new trivial, 3 times: 24736 73% 313,59 3/168 0 0.25 | 32541 59% 239,83 4/81 0 3.75 | 16849 76% 287,65 4/118 0 1.5
+old trivial, 10 times: 31442 27% 218,193 20/184 0 1.75 | 27902 43% 172,158 8/87 0 1 | 19500 37% 198,148 10/105 0 4
+new trivial, 10 times: 24736 11% 678,293 24/926 8237 1 | 32541 4% 817,609 109/1709 90045 3.5 | 16849 32% 471,130 13/199 0 1.25
+```
+
+### `noisy`
+
+The p99s in ms of the bystanders' calls, calls with keys and deploys. All succeeded.
+
+```text
+nobody: 9.8 29.4 6.3 | 2.6 8.3 6.0 | 3.5 6.3 7.8
+spinners: 6.6 6.5 7.7 | 5.9 7.5 8.8 | 8.8 16.6 17.2
+hogs: 5.1 9.2 11.9 | 8.9 17.6 15.0 | 5.7 9.3 16.2
+sleepers: 5.5 4.3 5.9 | 15.7 7.9 7.2 | 7.6 4.3 6.8
+flood: 7.4 9.8 8.4 | 7.3 10.1 10.2 | 10.8 27.5 20.9
+crawler: 3.1 4.2 7.0 | 3.6 6.9 6.8 | 4.5 10.0 11.2
+uploads: 7.1 6.7 10.5 | 5.5 6.7 12.7 | 9.5 16.4 22.4
+all: 11.4 23.9 14.4 | 19.6 45.7 28.4 | 25.6 36.5 29.2
+swarm: 5.0 6.6 8.2 | 5.5 5.4 7.3 | 4.2 10.8 11.2
+connections: 39.2 42.8 22.6 | 27.5 32.1 21.1 | 26.4 33.7 18.5
+handshakes: 4.3 7.3 10.9 | 3.7 7.1 9.0 | 7.9 13.0 18.8
+large-wakes: 6.1 9.2 9.7 | 6.1 8.6 11.6 | 7.2 11.1 11.1
+deploys: 4.9 10.6 17.9 | 4.9 10.0 15.3 | 7.1 14.8 20.6
+answers: 130.5 174.9 92.1 | 130.9 146.6 131.4 | 143.1 176.7 118.5
+firings: 7.3 23.6 30.9 | 9.1 26.8 42.6 | 6.9 32.0 34.8
+```
+
+### `sick5`, `sick10` and `background`
+
+The p99 in ms when healthy, and with `disk30`, `disk100`, `loss10`, `loss30`, `cpu` and `link`. No counted call failed. The three clusters shared one disk.
+
+```text
+5 nodes: 14.6 10.5 13.2 11.7 10.3 11.8 9.5 | 12.4 12.1 9.8 12.7 12.8 12.9 12.9 | 12.6 12.3 10.7 5.1 5.9 5.9 5.4
+10 nodes: 10.2 6.5 6.3 6.7 6.4 6.9 6.8 | 6.4 5.9 6.5 8.3 9.3 9.2 8.5 | 7.5 6.7 6.3 4.5 5.1 5.3 5.5
+
+background, p50/p99 with keys and without. With no such work: 2.40/4.6
+rebuild 3.8s: 4.50/12.2, 1.44/7.6; tick 2.4s: 7.25/47.0, 1.78/4.5; deletion 17.5s: 3.34/9.4, 1.15/3.5
+```
+
+### Jobs and WebSockets
+
+```text
+one service: 20660/s, 335 µs; many: 25437/s, 516 µs; from the 202 to the end at 12500/s: 11.7/27.2, max 41 ms
+one service: 19811/s, 360 µs; many: 23312/s, 586 µs; from the 202 to the end at 11656/s: 11.1/28.8, max 56 ms
+other tenants, while a backlog went from 999049 to 928341: p99 166.4, max 197 ms
+
+publish: 990222/s, 10.23 µs each, 14.08/97.17 ms | 991373/s, 10.07 µs each, 10.74/25.84 ms
+idle: 199992 connections to 100000 services, 3.9 KiB each; 1.077 cores with them, and 1.573 without; 0 busy cells
+
+Torpor's echoes a second, and for each core: 44850 12514 | 43687 12210 | 42328 12087
+Pushpin's, for each core of its own: 1833 767 | 1928 795 | 1588 727
+Torpor's deliveries, of 20000 a second: 20018 58140 | 20022 57471 | 20025 61728
+Pushpin's: 11506 10010 | 10262 8278 | 10105 8170
+```
