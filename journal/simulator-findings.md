@@ -227,3 +227,32 @@ After those fixes, 150 random seeds from 62,000,000 held. These are open:
 
 Seed 50000025 of `far-from-outposts` is fixed. A host knows only the end that a lease had when the call got its cell. If it finds that passed while the lease still lasts, the holder starts the call once more, with its code now loaded.
 Sending each renewal to the hosts would cost a message for each waiting call. The test is `a_wake_may_outlast_what_its_lease_had_left`, which uses a route lease.
+
+## Fresh seeds for 0.6.0
+
+The goal of 100,000 random seeds was missed: 18,171 ran. Two hours on a shared machine gave about seven cores. Seeds began at 70,000,000, 71,000,000 and 72,000,000, and none ran twice.
+
+| Commit | `random` | `hidden-pause` | Other scenarios |
+|---|---|---|---|
+| `d3b0bae6` | 13,840 | 602 | 61 of each, and 100 of `real-guests` |
+| `9eb9e9fd` | 2,420 | 310 | 40 of each |
+| `73ebb0dd` | 1,911 | 1,090 | None |
+
+`traffic` took up to 94 s a seed, and ran 11 in all. No sweep ran on the commits after `73ebb0dd`. Only the 2,000 seeds from 71,000,000 were checked for reaching every rare state, and 30 of those for equal traces.
+
+The profile is flat: allocation takes about a tenth, and no function of ours over 2%. A profile-guided build of the simulator alone, for the machine's own processor, took about 0.75 s a seed where the release took 1.15.
+It gave the release's traces on the two seeds that were compared. It ran all seeds but those 2,000 and `real-guests`. Each such build cost as much CPU as 1,300 seeds.
+
+No seed lost data or gave a wrong result. These failed:
+
+| Seeds | Rule | Cause | Now |
+|---|---|---|---|
+| Random, 72005069 | `LateAnswer` | The nodes'. A duplicate that waits for a claim has 30 ms of grace, and replayed a recorded refusal in it. Only the entry withheld late refusals, and it went by the client's timeout, not the service's. | The holder withholds them too. The seed is in `seeds_that_once_failed_hold`. Our script for it never reached that window, and was dropped. |
+| Random, 70004147, 71001526, 72003587 and 72003654 | `SocketsBeyondQuota` | The nodes'. A node asked about its sockets always at the same moment of a second. A leader with room for one or two requests had other work at just that moment, and refused each question. | An unanswered question shifts the next by a tick. `nodes_that_ask_a_full_leader_in_step_all_learn_of_a_lowered_quota` |
+| Random, 71001046 | `NoProgress` | The simulator's bounds. A snapshot of thousands of rows came one row in each round trip, and was still moving after 10 s. | From 5 s after the faults, a piece has at least 2,000 bytes. The 10 s stay. |
+| Random, 70001305 | `JobStuck` | The simulator's bounds. An entry had room for one call, which other services' jobs took at once. Jobs take turns only at the cells, and a real entry has room for far more calls than it has cells. | The audit waits while such an entry is what refuses the job, and other services' jobs start. |
+| Random, 72001806 and 72005026 | `StoppedByLink` | The nodes', and [known](#fresh-seeds-beside-sick-nodes). A log of 200 bytes outran a follower before its detour, and its snapshot came row by row. | Open, with an expected failure |
+| `rolling-restart`, 70000080 | A change took 1.66 s | The nodes': [an early confirmation is forgotten](bugs/early-confirmation-is-forgotten.md) | Open, with no test |
+| Random, 70008310 | `NoProgress` | The nodes': [jobs keep a tenant's only cell from its ticks](bugs/jobs-keep-only-cell-from-ticks.md) | Open, with no test |
+
+A second reader found our first two changes to the simulator too weak. Pieces of 1 MiB would have hidden a transfer of many pieces that never ends. And the wait for other services' jobs applied in a quarter of all runs, whatever had refused the job.
