@@ -2,45 +2,62 @@
 
 ## Release 0.6.0
 
-Ratios are against 0.5.0 (`994fd73c`). *Open* means that work on the target has not begun, and its figure is that of 0.5.0. [The peak on real machines](peak-on-machines.md) has the runs on 60 and 400.
+Ratios are against 0.5.0 (`994fd73c`). Figures are medians of three alternating runs on a quiet machine, unless a row says otherwise. [Performance](../docs/performance.md) has the tables, and [the release's figures](release-figures.md) every run.
+They are of `d3b0bae6`, `36c913b4` and `97296234`. The release has some repairs more, and was not timed itself.
 
 | Area | Target | Figure | Result |
 |---|---|---|---|
-| Correctness | No known loss or wrong answer | The known losses are mended. The [known issues](../README.md#known-issues) have what testers found beside them. Top-level code [has its settings](prepared-revisions.md). | Met in part |
-| | What every release stored opens whole, and 0.5.0 switches under load with nothing lost | Three stores of 0.5.0 open. Nine [switches under load](one-format.md), four of them with faults, lost nothing. None had Python services or another engine. | Met |
-| The peak, on 400 machines | By the map: 99.99% | 99.11%, in [one run](peak-on-machines.md#400-machines) on machines where the floor itself had 90%. On [60 machines](peak-on-machines.md#60-machines), with an earlier build: 100%, 99.995% and 100%, where 0.5.0 had 99.6% to 99.9%. | Missed |
-| | Its wake p99: 1.2 times the floor's | 664 ms, and the floor had none. On 60: 70, 64 and 64 ms against the floor's 27, 64 and 26, and 0.5.0's 152 to 256. | Missed |
-| | Random entries: 99.95%, and 180 ms | 90.1%. On 60: 100%, 100% and 99.69%, with 99, 99 and 362 ms. | Missed |
+| Correctness | No known loss or wrong answer | No loss is known. [Wrong answers](../docs/known-issues.md#wrong-answers) are left for former secrets, for ticks under several wrong clocks, and in corners of JavaScript. | Met in part |
+| | What every release stored opens whole, and 0.5.0 switches under load with nothing lost | A cluster with [every kind of data](release-checks.md#a-real-cluster-of-050) switched twice and lost nothing. Its backups restore, and its projects deploy. | Met |
+| The peak, on 400 machines | By the map: 99.99% | 99.11%, in [one run](peak-on-machines.md#400-machines) on machines where the floor itself had 90%. On [60 machines](peak-on-machines.md#60-machines-again): 99.998% and 100%. | Missed. Met on 60. |
+| | Its wake p99: 1.2 times the floor's | 664 ms, and the floor had none. On 60: 91 ms twice, or 2.4 and 2.8 times the floor's. | Missed |
+| | Random entries: 99.95%, and 180 ms | 90.1%. On 60: 99.996% and 99.55%, with 181 and 362 ms. | Missed |
 | | 50,000 wakes in one second: 99.9% | Of 47,394: 99.96% by the map, and 84.5% at random entries | Met by the map |
-| | By the map at 600,000 a second: 99.9% | 79%. At the same rate for each node, 60 machines had 99.985% or more. | Missed |
-| | With a frozen node and a power cut | Not played | Open |
-| The peak, in the rig | A p99 of 0.6 times when busy and 0.45 when weak. Under 0.1% fail at 1,500 a second. No late answer in an overload. | [1.18 times when busy, and 0.34 when weak](#on-a-quiet-machine). With the hop at 1,500 a second, 9% to 25% fail, against 26% to 41%. [One flood of ten](deadline-rule.md) had late answers. A flood's successes have [a p99 of 62 ms after its first second](deadline-rule.md#hurried-calls), against 85, and about 430 with that second, on a busy machine. The rig was not run again. | Met when weak. The rest is missed |
-| Calls for each core | The waking mix 3 times, and the settled mix twice | Waking: [2.9 times](#on-a-quiet-machine), at 498 calls a second a core. The settled mix was not timed. Since then a waking call takes [about 12% less CPU](real-call-roofline.md), on a busy machine. | Missed by a little |
-| | Waking JavaScript: 5 times workerd. Half the warm CPU for the API and the page. | 0.27 times workerd, in one run on a busy machine: five times is [out of reach](real-call-roofline.md#the-roofline). [On a busy machine](real-apps.md#a-hono-api-and-a-page-against-050), the API takes 0.52, 0.40 and 0.37 times the warm CPU, and the page 0.50, 0.33 and 0.36. | workerd is missed. Half is met by the median |
-| | A small Rust guest on 8 cores: twice `wasmtime serve` | With `hello.wasm`, [1.0 to 3.4 times](#a-small-guest-on-eight-cores) in six rounds, and 2.8 at the median. That is no gain: 0.5.0 was as quick or quicker in five of them. The guest that gave 1.24 times was not run. | Met for that guest |
-| | The capacity with 55% active: 70% of one hot service's | 30% | Open |
-| | A waiting JavaScript stream: a third of its memory | [174 KiB](faster-javascript.md#the-pages-that-were-left) of its host's memory, against 878 in the same test | Met |
-| JavaScript | Ordinary apps run unmodified, at under 5% of cost to a plain Hono app | Six frameworks, Express, both PostgreSQL drivers and better-auth [run as they are](real-apps.md#figures). On a busy machine, Hono's cold call and disk are [as before](real-apps.md#a-hono-api-and-a-page-against-050), and its warm CPU is half. The AI SDK's 10,000 tokens take [about 3 of their 5 s](streams-in-javascript.md#in-a-real-node), and did not fit while the machine was at its busiest. | Met, but for the stream on a saturated machine |
+| | By the map at 600,000 a second: 99.9% | 79%. At the same rate for each node, 60 machines had 98.5% and 99.8%. | Missed |
+| | With a frozen node and a power cut | Only [on 60](peak-on-machines.md#a-frozen-node-and-a-power-cut): healthy entries kept 100% and 99.95% by the map. No answer was wrong. | Not played on 400 |
+| The peak, in the rig | A p99 of 0.6 times when busy, and 0.45 when weak | 0.80 and 0.50 | Missed |
+| | With the hop at 1,500 a second, under 0.1% fail | 30%, against 42% | Missed |
+| | At three and ten times capacity, no late answer and no fewer successes | Met with guests of 1 ms. With trivial guests at ten times: 8,237, 90,045 and 0 late answers, and a third of the successes. | Missed, and worse than 0.5.0 |
+| Calls for each core | The waking mix: 3 times | 2.9 times, at half the size: 477 calls a second a core | Missed by a little |
+| | The settled mix: twice | 3.1 times: 709 | Met |
+| | Waking JavaScript: 5 times workerd | 0.57 times, with a seventeenth of its wake p99. Five times is [out of reach](real-call-roofline.md#the-roofline). | Missed |
+| | Half the warm CPU for the API and the page | 0.47 and 0.42. Busier neighbours in the turns of 0.5.0 may explain a fifth of that gain. | Met, within the noise |
+| | An ordinary small Rust guest on 8 cores: twice `wasmtime serve` | 1.6 times, and 1.8 for `hello.wasm`. On 2 cores it is 2.1 to 2.2. | Missed |
+| | The capacity with 55% active: 70% of one hot service's | 62% | Missed |
+| | A waiting JavaScript stream: a third of its memory | [174 KiB](faster-javascript.md#the-pages-that-were-left), against 878 in the same test | Met |
+| | 100,000 dormant JavaScript services cost nothing | Only [10,000](idle-memory.md#dormant-javascript-services) were run | Not measured |
+| JavaScript | Ordinary apps run unmodified | Six frameworks, Express, both PostgreSQL drivers and better-auth [run as they are](real-apps.md#figures) | Met |
+| | That costs a plain Hono app at most 5% | Its cold call and warm CPU are about half. Its disk is 0.90 MB against 0.79. | Missed for disk |
 | | A sign-up and a sign-in with better-auth in 1 s | 0.33 to 0.52 s, on a busy machine | Met |
-| | The time of a change of secret, where top-level code reads it | 0.3 s for a small script and 1.2 to 1.6 s for better-auth, on a busy machine. The first for an engine takes 6 s. | Measured |
-| Python | Django, Flask and FastAPI run unmodified | 3 of 3, with PostgreSQL, also with [`psycopg2` and `create_all()`](python-ordinary-apps.md). Other top-level code has no network. | Met |
-| | A third of the cold call, a fifth of the disk, and an edit in 3 s | [On a busy machine](python-engine.md#what-it-gains), with a framework that three tenants have: 0.12 to 0.27 of the cold call, but 0.62 in one run of six; 0.02 of the disk; 1.4 to 1.7 s | Met |
-| | Django and FastAPI beside CPython, with no target | [On a busy machine](python-ordinary-apps.md#beside-cpython): a cold call in 14 to 25 and 11 to 20 ms, where CPython starts with a second of CPU. A warm call takes 2.4 to 3.4 and 5 to 14 times CPython's CPU. | |
-| A sick machine | Others keep twice their healthy p99, and 99.99% | [Five nodes, three quiet runs](../docs/performance.md#a-sick-node): 4.3 to 6.6 ms beside every fault, against a healthy 4.9 to 6.0. None failed. Ten nodes were not measured. | Met on five nodes |
-| | Background work keeps others' writes under 30 ms at p99 | [Three nodes on a busy machine](background-work.md), one run each: 20 ms beside a deletion and 94 beside a tick, against 10 to 13 | Met for a deletion, and missed for a tick |
-| Jobs | 10,000 a second for one service, 25,000 for many, and a start within 25 ms | On a quiet machine in three runs: 8,829 to 22,525, 9,416 to 15,846, and p99 36 to 175 ms to the end of the job. All were accounted for. That was before [a change that saves a quarter of the busiest thread](jobs.md#the-lanes-that-every-job-passes). | One service: met in one run of three. The others: missed |
-| | Ten million wait in 10 bytes each and no CPU. Another tenant's job starts within 100 ms behind a million. | Only small runs of a debug build, with five nodes on three busy cores: 216 bytes each for 500,000 jobs, with 290 ms of CPU a second against 270 without. Behind 100,000, the worst took 197 ms to its end. One busy node of a release build took [6.6 bytes each for five million](jobs.md#what-holds-memory-at-rest), half of it a cache at its bound. Five replicas of ten million would take about 21. | Not measured at full size. The small runs miss. |
-| WebSockets | 200,000 idle ones on 0.2 cores, at 8 KiB each | 24 nodes refused some of them in three runs of three, [for want of room](websockets.md#an-idle-connection). That is mended, and one such node holds 9,915, but the full size was not run again. On a busy machine, [5,000 take 3.9 KiB each](websockets.md#figures) (12.2 with TLS), and no CPU that shows. | Missed |
-| | A million deliveries a second, with a p99 of 50 ms | [Three quiet runs](../docs/performance.md#websockets): 988,000 to 991,000 of a million that were offered, with 26 to 44 ms | Within 1.2% |
-| | Twice Pushpin's echoes and deliveries for each core | 17 to 21 times, and 8 times | Met |
+| | The AI SDK streams 10,000 tokens within the default limits | They take [about 3 of their 5 s](streams-in-javascript.md#in-a-real-node), and did not fit on a saturated machine | Met, but for that |
+| Python | Django, Flask and FastAPI run unmodified | 3 of 3, with PostgreSQL | Met |
+| | A third of the cold call, a fifth of the disk, and no more warm CPU | 0.13, 0.02 and 0.4, once a node has the framework | Met |
+| | An edit answers within 3 s | [1.4 to 1.7 s](python-engine.md#what-it-gains), on a busy machine | Met |
+| A sick machine | Others keep twice their healthy p99, and 99.99% | On five and on ten nodes, no fault raised the median p99, and no call failed | Met |
+| | Background work keeps others' writes under 30 ms at p99 | One run: 12 ms beside a rebuild, 9 beside a deletion, and 47 beside a tick | Missed for a tick |
+| Jobs | 10,000 a second for one service | 20,660 and 19,811 | Met |
+| | 25,000 for many | 25,437 and 23,312 | Met in one run of two |
+| | A start within 25 ms at p99 | 27 and 29 ms, to the job's end | Not shown |
+| | Ten million wait in 10 bytes each and no CPU | The run did not end in its time. One node took [6.6 bytes each for five million](jobs.md#what-holds-memory-at-rest), so five replicas would take about 21. | Not measured, and probably missed |
+| | Another tenant's job starts within 100 ms behind a million | Up to 197 ms to its end, in one run | Missed |
+| WebSockets | 200,000 idle ones on 0.2 cores, at 8 KiB each | One run held 199,992 at 3.9 KiB, with no more CPU than without them, but 1.1 cores in all. Its final check found a connection ended. | Met for memory. The run failed. |
+| | A million deliveries a second, with a p99 of 50 ms | 990,000 and 991,000, with 97 and 26 ms | Within 1% in one run of two |
+| | Twice Pushpin's echoes and deliveries for each core | 16 and 7 times | Met |
 | | Bystanders keep 99.99% while a node's clients reconnect | All of 26,839 calls, beside 5,000 clients on a busy machine | Met at that size |
-| An operator | Yesterday's logs, a ranking by CPU, a quota on it, a hold, and usage by day | Built: [logs](stored-logs.md) and [the others](cpu-of-tenants.md). Their speed was not measured. | Met |
-| | Scoped operator tokens, rotating the key of secrets, and a fleet's settings in one place | Not built | Open |
-| Backups, on a very busy machine | With 200,000 services under load, the newest is under 60 s old | [A backup](bucket-backups.md#figures) of 200,000 idle services takes 6 s. With 20,000 under load, the newest was at most 15.6 s old. | Met in part |
+| An operator | Yesterday's logs, a ranking by CPU, a quota on it, a hold, and usage by day | Built: [logs](stored-logs.md) and [the others](cpu-of-tenants.md). A newcomer followed each runbook under load. | Met |
+| | Scoped operator tokens, rotating the key of secrets, and a fleet's settings in one place | Not built | Missed |
+| Backups, on a very busy machine | With 200,000 services under load, the newest is under 60 s old | [A backup](bucket-backups.md#figures) of 200,000 idle services takes 6 s. With 20,000 under load, the newest was at most 15.6 s old. The full run did not end in its time. | Not measured at full size |
 | | Bystanders' p99 rises by under a fifth | 1.4 to 2.0 times, with the command and the store on the nodes' cores | Missed |
 | | Twelve nodes restore at 70% of the disk's speed | One node writes code at 490 MB/s, a fifth of that. Twelve on three cores wrote mostly rows at 35 MB/s. | Missed |
-| The release | New features cost a plain call at most 3% | [18 quiet rounds](plain-call.md): a median of 54.2 µs against 54.3. Paired runs on a busy machine found 3.1% ± 1.4. Both were before HTTP/2 moved to `h2`, and before the nearest second clock. | About at the limit |
-| | A dormant service takes under 256 bytes | [202 and 187](idle-memory.md#pages-that-small-blocks-kept) after a restart, in two runs of a development build on a busy machine. About 1,600 at 20 s after an import. | Met after a restart |
+| The release | New features cost a plain call at most 3% | 12% and 6% in two sets of 24 pairs. [Paired profiles](plain-call.md#the-release) show about 3%. | Missed |
+| | A dormant service takes under 256 bytes | 191 after a restart, against 350 | Met |
+| | Against the baseline `a96de09` | A wake p99 of 17 ms against 56, and 1,145 calls for each second of CPU against 900 | Measured |
+| | A record of clients under faults keeps every promise | [The record](release-record.md) | RECORD |
+| | The scripts of earlier bugs are right | [332 of 338](release-checks.md#the-scripts-of-earlier-bugs). Four show stated limits, and two show open bugs. | Met but for those two |
+| | 100,000 random seeds hold | SEEDS | Missed |
+| | The README's commands and an install from git work, and no dependency has an open advisory | They work. ruzstd is updated. protobuf 2 stays, as raft needs it, and [parses nothing](release-checks.md#dependencies). | Met but for protobuf |
+
+## Figures along the way
 
 ### On a quiet machine
 
