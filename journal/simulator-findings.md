@@ -256,3 +256,8 @@ No seed lost data or gave a wrong result. These failed:
 | Random, 70008310 | `NoProgress` | The nodes': [jobs keep a tenant's only cell from its ticks](bugs/jobs-keep-only-cell-from-ticks.md) | Open, with no test |
 
 A second reader found our first two changes to the simulator too weak. Pieces of 1 MiB would have hidden a transfer of many pieces that never ends. And the wait for other services' jobs applied in a quarter of all runs, whatever had refused the job.
+
+## A planted bug whose audit never ended
+
+With `WriteWithoutReceipt` planted, one random seed of `43d02ea7` was still in the audit of jobs after eight minutes, and we stopped it. That audit waits for as long as it sees progress, and has no bound of its own.
+We did not find the seed or the cause. No seed without a planted bug has done that. The bug is now sought in `stores`, where each of the first four seeds catches it, so nothing shows any more that random seeds do.

@@ -52,9 +52,9 @@ They are of `d3b0bae6`, `36c913b4` and `97296234`. The release has some repairs 
 | The release | New features cost a plain call at most 3% | 12% and 6% in two sets of 24 pairs. [Paired profiles](plain-call.md#the-release) show about 3%. | Missed |
 | | A dormant service takes under 256 bytes | 191 after a restart, against 350 | Met |
 | | Against the baseline `a96de09` | A wake p99 of 17 ms against 56, and 1,145 calls for each second of CPU against 900 | Measured |
-| | A record of clients under faults keeps every promise | [The record](release-record.md) | RECORD |
-| | The scripts of earlier bugs are right | [332 of 338](release-checks.md#the-scripts-of-earlier-bugs). Four show stated limits, and two show open bugs. | Met but for those two |
-| | 100,000 random seeds hold | SEEDS | Missed |
+| | A record of clients under faults keeps every promise | [The first record](release-record.md) and a reading found two wrong answers, which are fixed. Its repeat on `43d02ea7`, with 132 faults and 35,224 calls, broke no rule. | Met |
+| | The scripts of earlier bugs are right | [325 of 338 at once](release-checks.md#the-scripts-of-earlier-bugs), and seven on a rerun or once they were brought up to date. Four show stated limits, and two show open bugs. | Met but for those two |
+| | 100,000 random seeds hold | [18,171 ran](simulator-findings.md), with 2,002 of `hidden-pause` and about 100 of each other scenario. Eleven failed, none with a loss or a wrong result. Each is traced, and four are open bugs. | Missed |
 | | The README's commands and an install from git work, and no dependency has an open advisory | They work. ruzstd is updated. protobuf 2 stays, as raft needs it, and [parses nothing](release-checks.md#dependencies). | Met but for protobuf |
 
 ## Figures along the way
