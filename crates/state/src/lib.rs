@@ -117,7 +117,7 @@ use crate::map::{Hash, RecoveryEpoch};
 
 /// Covers the store's files, and the rows and log entries of this crate. A program writes no other, and raises an
 /// earlier store as it opens that. So a release that raises it must raise the peer protocol too.
-pub const FORMAT: u32 = 7;
+pub const FORMAT: u32 = 8;
 
 /// One run of a node's process. The driver draws it at random, so that no disk can repeat it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -11,7 +11,7 @@ use super::{Envelope, Lane, Message};
 
 /// The first byte of every encoded envelope. Nodes speak only their own version, so an upgrade that raises
 /// it switches all nodes together (`docs/upgrading.md`).
-pub const VERSION: u8 = 8;
+pub const VERSION: u8 = 9;
 
 const KIND_BYTES: usize = 2;
 const LENGTH_BYTES: usize = size_of::<u32>();

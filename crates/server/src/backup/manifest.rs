@@ -11,8 +11,8 @@ use torpor_state::map::RecoveryEpoch;
 
 /// In version 1, no rows amend the ledger. Up to version 2, a manifest has no key. Up to version 3, a
 /// folder has one backup, and a `torpor` that writes those would delete all others. Version 5 may hold the rows of
-/// store format 6, and version 6 those of format 7.
-pub(super) const VERSION: u8 = 6;
+/// store format 6, and each later one those of the next format.
+pub(super) const VERSION: u8 = 7;
 const ROWS_PREFIX: &str = "rows-";
 const CODE_PREFIX: &str = "code-";
 const DAMAGED: &str = "it is damaged";

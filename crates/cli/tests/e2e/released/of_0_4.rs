@@ -85,7 +85,7 @@ fn its_cluster_opens_whole_and_takes_changes() {
     assert_tenants_go_on(&cluster);
     cluster.cli(&["cluster", "backup", "saved"]).ok();
     let newest = fs::read_to_string(cluster.path("saved/backup.json")).unwrap();
-    assert!(newest.contains(r#""version": 6"#), "0.4.0 would misread it: {newest}");
+    assert!(newest.contains(r#""version": 7"#), "0.4.0 would misread it: {newest}");
     for number in ["1", "2", "3"] {
         cluster.cli(&["cluster", "restore", "saved", "--check", "--number", number]).ok();
     }
