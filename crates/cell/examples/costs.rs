@@ -151,6 +151,7 @@ impl Node {
             ..Request::default()
         };
         let call = Activation {
+            kind: Default::default(),
             lease: ActivationLease {
                 id,
                 generation,

@@ -61,6 +61,7 @@ fn activation(component: Digest, target: String) -> Result<Activation> {
     let (id, never) = (ActivationId(0), Instant::NEVER);
     let (method, authority) = ("GET".into(), "s.t.localhost".into());
     Ok(Activation {
+        kind: Default::default(),
         lease: ActivationLease {
             id,
             generation: Generation(1),

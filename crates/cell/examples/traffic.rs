@@ -148,6 +148,7 @@ impl Stream {
         let service = format!("s{}", random.random_range(0..self.services)).parse()?;
         let (method, authority, target) = ("GET".into(), "s.t.localhost".into(), target.into());
         Ok(Activation {
+            kind: Default::default(),
             lease: ActivationLease {
                 id,
                 generation,

@@ -157,8 +157,7 @@ impl<H: Host> Site<'_, H> {
             push("vary", "accept-encoding");
         }
         let response = Response { status, headers: headers.build(), body: Bytes::new() };
-        // Nobody reads the answer to a firing.
-        let is_read = request.method == "GET" && request.schedule().is_none() && !range.is_empty();
+        let is_read = request.method == "GET" && !range.is_empty();
         Ok(Answer { response, body: is_read.then_some((found, range)) })
     }
 

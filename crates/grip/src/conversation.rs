@@ -20,6 +20,8 @@ const PING: &[u8] = b"\x89\x00";
 pub struct Conversation {
     /// The client's handshake, with the attachment.
     request: Request,
+    /// The kind of its later calls.
+    pub call: SocketCall,
     /// What starts each of the guest's messages for the client. None if it does not speak GRIP.
     prefix: Option<Box<str>>,
     pub keep_alive: KeepAlive,
@@ -70,11 +72,9 @@ impl Conversation {
         events::take(&mut &response.body[..]).is_some_and(|(kind, _)| kind == "OPEN")
     }
 
-    /// `call` marks its later calls. The answer's [`Orders`] are yet to be taken.
+    /// The answer's [`Orders`] are yet to be taken.
     pub fn new(mut handshake: Request, call: SocketCall, answer: &Headers) -> Conversation {
         socket_call::remove_forged(&mut handshake);
-        handshake.headers.retain(|name| name != socket_call::HEADER);
-        call.mark(&mut handshake);
         // It keeps no spare room.
         let headers = handshake.headers.iter().collect();
         let lines = answer.get_all("sec-websocket-extensions").flat_map(str::from_utf8);
@@ -85,6 +85,7 @@ impl Conversation {
         });
         Conversation {
             request: Request { headers, ..handshake },
+            call,
             prefix,
             keep_alive: KeepAlive::usual(PING),
             poll_after: None,

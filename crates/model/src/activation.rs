@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::call::{Request, Response};
+use crate::call::{Kind, Request, Response};
 use crate::preparation::ImageRef;
 use crate::{Digest, Generation, Instant, Limits, MachineTime, Problem, ServiceId};
 
@@ -57,6 +57,7 @@ impl ActivationLease {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Activation {
     pub lease: ActivationLease,
+    pub kind: Kind,
     pub service: ServiceId,
     pub component: Digest,
     /// The guest starts from this, and has only its archives from the component.

@@ -1,7 +1,9 @@
 //! A call and its reply. A body is either whole in them, or follows as a [stream](crate::stream).
 
+mod binding;
 mod ids;
 pub mod job;
+mod kind;
 pub mod requests;
 
 use std::time::Duration;
@@ -10,7 +12,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 pub use smol_str::SmolStr;
 
+pub use self::binding::{Binding, bind, first_route};
 pub use self::ids::{CallIds, CallUid};
+pub use self::kind::Kind;
 pub use crate::headers::{Headers, HeadersBuilder};
 use crate::overload::Overload;
 use crate::stream::Streams;
@@ -55,6 +59,7 @@ pub mod header {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Call {
     pub ids: CallIds,
+    pub kind: Kind,
     pub service: ServiceId,
     pub key: Option<CallKey>,
     /// What the client asked for. The service's own timeout caps it.
@@ -76,6 +81,12 @@ const TIMEOUT_UNCERTAINTY_MAX: Duration = Duration::from_millis(650);
 const SHORT_STALL: Duration = Duration::from_millis(300);
 
 impl Call {
+    /// It has no key, and its service's `timeout`.
+    pub fn new(kind: Kind, service: ServiceId, request: Request) -> Call {
+        let (ids, key, timeout, uncertainty, is_hurried) = Default::default();
+        Call { ids, kind, service, key, timeout, uncertainty, is_hurried, request }
+    }
+
     /// Whether the call may run with `timeout`, when it is dated `age` ago. It does not run late, nor
     /// on a deadline that is in doubt by more than a short stall: a twentieth of its time at least, and a third at most.
     pub fn check_arrival(&self, age: Duration, timeout: Duration) -> Result<(), Problem> {
@@ -145,22 +156,6 @@ impl Request {
     pub fn depth(&self) -> u32 {
         let depth = self.header(header::DEPTH).and_then(|it| str::from_utf8(it).ok()?.parse().ok());
         depth.unwrap_or(0)
-    }
-
-    /// For a firing, the expression of its schedule. No client's request has this header.
-    pub fn schedule(&self) -> Option<&[u8]> {
-        // A tick that has become a job keeps the header for its guest.
-        self.header(header::SCHEDULE).filter(|_| self.job().is_none())
-    }
-
-    /// For an attempt, the ID of its job. No client's request has this header.
-    pub fn job(&self) -> Option<&[u8]> {
-        self.header(header::JOB)
-    }
-
-    /// Whether it is a firing or an attempt, for whose response no client waits.
-    pub fn is_background(&self) -> bool {
-        self.schedule().is_some() || self.job().is_some()
     }
 }
 
@@ -297,15 +292,7 @@ mod tests {
     fn unread(timeout: Option<Duration>, uncertainty_ms: u64) -> Call {
         let service = ServiceId { tenant: "t".parse().unwrap(), service: "s".parse().unwrap() };
         let uncertainty = Duration::from_millis(uncertainty_ms);
-        Call {
-            ids: CallIds::default(),
-            service,
-            key: None,
-            timeout,
-            uncertainty,
-            is_hurried: false,
-            request: Request::default(),
-        }
+        Call { timeout, uncertainty, ..Call::new(Kind::Client, service, Request::default()) }
     }
 
     #[test]

@@ -328,16 +328,7 @@ mod tests {
     fn hashing_ahead_changes_neither_the_fingerprint_nor_what_the_guest_gets() {
         let KeyedRequest { service, key, headers, .. } = request("x-user: ann");
         let request = Request { headers, body: vec![7; 1 << 16].into(), ..Request::default() };
-        let (timeout, uncertainty) = Default::default();
-        let plain = Call {
-            ids: Default::default(),
-            service,
-            key: Some(key),
-            timeout,
-            uncertainty,
-            is_hurried: false,
-            request,
-        };
+        let plain = Call { key: Some(key), ..Call::new(Default::default(), service, request) };
         let mut hashed = plain.clone();
         hashed.hash_ahead();
         assert_ne!(plain.request.headers, hashed.request.headers);

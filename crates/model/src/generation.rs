@@ -8,7 +8,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::call::job::JobSettings;
 use crate::call::{Call, Request, header};
-use crate::channel::socket_call::SocketCall;
 use crate::files::Files;
 use crate::limits::{CREDENTIAL_HEADERS_MAX, ROUTES_MAX, VARIABLES_MAX};
 use crate::removed_headers::{reaches_guest, replacement};
@@ -103,8 +102,9 @@ impl Release {
 
     /// The lot that no canary takes.
     pub const STABLE_LOT: u64 = 99;
-    /// One for the canary, if there is any, and one for the stable revision.
-    const LOT_OF_EACH_SIDE: [u64; 2] = [0, Release::STABLE_LOT];
+    /// The lot that any canary takes.
+    pub const CANARY_LOT: u64 = 0;
+    const LOT_OF_EACH_SIDE: [u64; 2] = [Release::CANARY_LOT, Release::STABLE_LOT];
 
     /// The revision for a call that drew `lot`, a uniformly random number.
     pub fn revision(&self, lot: u64) -> &Revision {
@@ -122,6 +122,11 @@ impl Release {
         std::iter::once(&mut self.stable).chain(self.canary.iter_mut().map(|it| &mut it.revision))
     }
 
+    /// The revision whose settings hold for the service's jobs. That is the canary if it alone has `[jobs]`.
+    pub fn of_jobs(&self) -> &Revision {
+        self.revisions().find(|it| it.jobs.is_some()).unwrap_or(&self.stable)
+    }
+
     /// The revision that was deployed last.
     pub fn newest(&self) -> &Revision {
         self.canary.as_ref().map_or(&self.stable, |canary| &canary.revision)
@@ -129,7 +134,7 @@ impl Release {
 
     /// The lot of a call whose side is not left to chance.
     pub fn settled_lot(&self, call: &Call) -> Option<u64> {
-        let of_socket = || SocketCall::of(&call.request)?.id();
+        let of_socket = || call.kind.socket()?.id();
         self.sticky_lot(&call.request).or_else(of_socket).or_else(|| self.declined_lot(call))
     }
 
@@ -176,7 +181,7 @@ pub struct Revision {
     /// Bodies flow as they come, but for those of calls with a key and of firings.
     #[serde(default)]
     pub streaming: bool,
-    /// The service takes jobs if its stable revision has these.
+    /// Only a revision with these gets attempts.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub jobs: Option<JobSettings>,
     /// By component, the [images](crate::preparation) that calls run in place of its own snapshot. The shard fills it in.

@@ -307,20 +307,7 @@ mod tests {
     }
 
     fn admits(room: &Room, host: &str) -> bool {
-        let (key, timeout, uncertainty, request) = Default::default();
-        room.admit(
-            &Call {
-                ids: Default::default(),
-                service: service(host),
-                key,
-                timeout,
-                uncertainty,
-                is_hurried: false,
-                request,
-            },
-            drop,
-        )
-        .is_ok()
+        room.admit(&Call::new(Default::default(), service(host), Default::default()), drop).is_ok()
     }
 
     fn lodge(room: &Room, host: &str, bytes: usize) -> Option<Lodging> {

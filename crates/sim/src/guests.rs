@@ -170,7 +170,7 @@ impl World {
         if let Some(run) = firing {
             return (self.observe_run_start(node, activation, nonce, run), ending, took);
         }
-        if request.job().is_some() {
+        if activation.kind.is_attempt() {
             return (self.observe_attempt_start(node, activation, nonce), ending, took);
         }
         let call = call_of(request);

@@ -110,8 +110,10 @@ impl World {
 
     /// The record of a guest that starts now, if a schedule called it.
     pub fn firing_run(&mut self, node: NodeId, activation: &Activation) -> Option<Record> {
-        let Activation { service, request, lease, variables, .. } = activation;
-        let cron = String::from_utf8_lossy(request.schedule()?).into_owned();
+        let Activation { kind, service, request, lease, variables, .. } = activation;
+        let cron =
+            String::from_utf8_lossy(request.header(header::SCHEDULE).filter(|_| kind.is_firing())?)
+                .into_owned();
         let path = request.target.to_string();
         if !variables.get(SCHEDULES_VARIABLE).is_some_and(|all| all.contains(&name(&cron, &path))) {
             self.fail("ScheduleGone", format_args!("no schedule explains {activation:?}"));

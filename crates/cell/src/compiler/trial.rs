@@ -88,6 +88,7 @@ fn activation([method, target, kind, body]: [&'static str; 4], memory: u64) -> O
     }
     let (name, never) = ("trial".parse().ok()?, Instant::NEVER);
     Some(Activation {
+        kind: Default::default(),
         lease: ActivationLease {
             id: ActivationId(0),
             generation: Generation(1),

@@ -300,6 +300,7 @@ mod tests {
         let (id, generation) = (ActivationId(id), Generation(1));
         let (variables, secrets, response_bytes_max, request) = Default::default();
         let mut call = Activation {
+            kind: Default::default(),
             lease: ActivationLease {
                 id,
                 generation,

@@ -75,6 +75,7 @@ pub fn get(component: &[u8], target: &str) -> Activation {
     static IDS: AtomicU64 = AtomicU64::new(0);
     let far = now() + 10 * PATIENCE;
     Activation {
+        kind: Default::default(),
         lease: ActivationLease {
             id: ActivationId(IDS.fetch_add(1, Ordering::Relaxed)),
             generation: Generation(1),

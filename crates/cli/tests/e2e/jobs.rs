@@ -185,7 +185,7 @@ fn a_guest_sends_jobs_to_itself_and_to_the_services_that_it_may_call() {
         };
         for (to, service) in [
             ("self.jobs.torpor.internal/ torpor-delay-ms=50", sender),
-            ("granted.torpor.internal/ prefer=respond-async", "granted"),
+            ("granted.torpor.internal/ prefer=respond-async torpor-delay-ms=0", "granted"),
         ] {
             let answer = send(to);
             let id = answer.lines().find_map(|it| it.strip_prefix("torpor-job: ")).expect(&answer);
@@ -193,6 +193,9 @@ fn a_guest_sends_jobs_to_itself_and_to_the_services_that_it_may_call() {
             wait_state(&cluster, service, id, "done");
             assert_eq!(order(service, &format!("kv default increment {sender} 0")), "1");
         }
+        // As a gateway would, which passes its client's headers on.
+        let passed_on = send("granted.torpor.internal/ prefer=respond-async");
+        assert!(passed_on.starts_with("403\n") && passed_on.contains("Torpor-Delay-Ms"));
         let other = if sender == "p2" { "p3" } else { "p2" };
         let denied =
             send(&format!("{other}.torpor.internal/ prefer=respond-async torpor-delay-ms=0"));

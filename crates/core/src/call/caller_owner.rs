@@ -5,7 +5,7 @@
 //! ownerships alone would not do: a tenant that a recovery has brought back has another in each shard that had erased it.
 
 use serde::{Deserialize, Serialize};
-use torpor_model::call::{Request, header};
+use torpor_model::call::{Call, Kind, Request};
 use torpor_model::{Code, Problem};
 use torpor_state::Route;
 
@@ -42,10 +42,10 @@ pub(crate) fn pass_owner((order, deletion): (u64, u64), request: &mut Request) {
 }
 
 /// Refuses a guest's call, or an attempt, to a service of another owner.
-pub(super) fn check(request: &Request, callee: &Route) -> Result<(), Problem> {
+pub(super) fn check(Call { kind, request, .. }: &Call, callee: &Route) -> Result<(), Problem> {
     let callee = Owner::of(callee);
     let caller = || request.header(HEADER).and_then(|it| postcard::from_bytes(it).ok());
-    if (request.header(header::CALLER).is_some() || request.job().is_some())
+    if matches!(kind, Kind::Service | Kind::OwnFile(_) | Kind::Attempt { .. })
         && callee.is_other_than(caller().unwrap_or_default())
     {
         let detail = "the tenant was deleted, and the caller and the callee have different owners";

@@ -14,7 +14,6 @@ mod holder;
 mod host_calls;
 mod host_time;
 mod keyed;
-mod own_files;
 mod results;
 mod stream;
 mod timeouts;
@@ -396,7 +395,7 @@ fn rejection(problem: Problem, keyed: bool, deadline: Deadline, io: &Io) -> Repl
 #[cfg(test)]
 mod tests {
     use torpor_model::ServiceId;
-    use torpor_model::call::Request;
+    use torpor_model::call::{Kind, Request};
 
     use super::*;
 
@@ -405,16 +404,7 @@ mod tests {
         let [now, waited, uncertainty, timeout] =
             [500, 730, 600, 30_000].map(Duration::from_millis);
         let (now, service) = (Instant(0) + now, ServiceId::from_host("s.t.d", "d").unwrap());
-        let (ids, request) = (Default::default(), Request::default());
-        let call = Call {
-            ids,
-            service,
-            key: None,
-            timeout: None,
-            uncertainty,
-            is_hurried: false,
-            request,
-        };
+        let call = Call { uncertainty, ..Call::new(Kind::Client, service, Request::default()) };
         let timing = CallTiming { waited, ..CallTiming::default() };
         let id = CallId { entry: NodeId(1), incarnation: Incarnation(1), request: RequestId(1) };
         let AcceptedCall { call, deadline, .. } = AcceptedCall::new(id, call, timing, now);

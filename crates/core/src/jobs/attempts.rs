@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use torpor_model::call::job::{AttemptResult, JobId};
 use torpor_model::call::requests::Origin;
-use torpor_model::call::{Call, CallIds, header};
+use torpor_model::call::{Call, CallIds, Kind};
 use torpor_model::secret::SecretKey;
 use torpor_model::{Instant, MachineTime, ServiceId};
 use torpor_state::Token;
@@ -62,7 +62,7 @@ impl Attempts {
         secret: Option<&SecretKey>,
     ) -> Result<(RequestId, Call), Box<Finished>> {
         let (service, term) = (service.clone(), Some(term));
-        let mut request = match request.open(&service, secret) {
+        let request = match request.open(&service, secret) {
             Ok(request) => request,
             Err(problem) => {
                 let verdict = Verdict::Blocked(AttemptResult::of_problem(&problem, None));
@@ -70,26 +70,14 @@ impl Attempts {
                 return Err(Box::new(Finished { service, term, ended, waited: None }));
             }
         };
-        request.headers.push(header::JOB, id.to_string());
-        request.headers.push(header::ATTEMPT, attempt.to_string());
         let (call, ids) = (
             RequestId::of_call(Origin::Job, claim.number),
             CallIds::new(Hash(claim.incarnation.0).mix(claim.number)),
         );
         self.calling.insert(call, Attempt { service: service.clone(), id, claim, term });
         // The holder knows the timeout of the generation which runs.
-        Ok((
-            call,
-            Call {
-                ids,
-                service,
-                key: None,
-                timeout: None,
-                uncertainty: Duration::ZERO,
-                is_hurried: false,
-                request,
-            },
-        ))
+        let kind = Kind::Attempt { job: id, number: attempt };
+        Ok((call, Call { ids, ..Call::new(kind, service, request) }))
     }
 
     /// The claim of a call, and its term while that lasts.

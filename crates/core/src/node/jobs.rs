@@ -39,9 +39,6 @@ impl Node {
                     }
                 };
                 let io = &mut self.io;
-                if call.request.authority.is_empty() {
-                    call.request.authority = service.host(&io.config.domain).into();
-                }
                 pass_owner(owner, &mut call.request);
                 let client = Client::new(id, &call, io.now, claimed_until);
                 if io.now >= claimed_until {

@@ -164,7 +164,7 @@ impl Firings {
             let problem = Code::RouteUnavailable.because("no replica took calls just then");
             return self.conclude(id, tick, Reply::unrecorded(problem, false), io);
         };
-        let call = tick.call(CallIds::new(io.draw_for(id)), &io.config.domain);
+        let call = tick.call(CallIds::new(io.draw_for(id)));
         let client = Client::new(id, &call, io.now, claimed_until);
         io.signal(Signal::Fire { client, call, holder });
         self.calling.insert(id, tick);

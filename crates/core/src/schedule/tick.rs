@@ -2,9 +2,8 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
-use torpor_model::call::{Call, CallIds, Reply, Request, Scheme, header};
-use torpor_model::schedule::{Firing, FiringTiming, format_tick};
+use torpor_model::call::{Call, CallIds, Kind, Reply, Request};
+use torpor_model::schedule::{Firing, FiringTiming};
 use torpor_model::{Instant, Outcome, OutcomeKind, ServiceId};
 use torpor_state::schedules::{Due, Ended, Place};
 
@@ -64,27 +63,12 @@ impl Tick {
         Ended { service: self.due.service, place: self.due.place, firing: self.firing }
     }
 
-    pub fn call(&self, ids: CallIds, domain: &str) -> Call {
+    /// The holder knows the timeout of the generation which runs.
+    pub fn call(&self, ids: CallIds) -> Call {
         let Due { service, cron, path, tick_ms, .. } = &self.due;
-        let request = Request {
-            method: "POST".into(),
-            scheme: Scheme::Http,
-            authority: service.host(domain).into(),
-            target: path.into(),
-            headers: [(header::SCHEDULE, &**cron), (header::TICK, &format_tick(*tick_ms))].into(),
-            body: Bytes::new(),
-            streams: Default::default(),
-        };
-        Call {
-            ids,
-            service: service.clone(),
-            key: None,
-            // The holder knows that of the generation which runs.
-            timeout: None,
-            uncertainty: Duration::ZERO,
-            is_hurried: false,
-            request,
-        }
+        let request = Request { method: "POST".into(), target: path.into(), ..Request::default() };
+        let kind = Kind::Firing { cron: cron.into(), tick_ms: *tick_ms };
+        Call { ids, ..Call::new(kind, service.clone(), request) }
     }
 
     fn record(&self, reply: Reply, now: Instant) -> Firing {

@@ -70,7 +70,7 @@ pub(crate) fn admit_call(call: &Call, io: &mut Io) -> Result<(), Problem> {
         return Ok(());
     };
     if sockets_max(tenant, io).is_none_or(|most| sockets < most)
-        || !matches!(SocketCall::of(&call.request), Some(SocketCall::Handshake(_)))
+        || !matches!(call.kind.socket(), Some(SocketCall::Handshake(_)))
     {
         return Ok(());
     }

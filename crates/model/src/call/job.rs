@@ -12,7 +12,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-pub use self::sending::{Accepted, Sending, asks_for_job, delay_of};
+pub use self::sending::{Accepted, Sending, delay_of};
+pub(super) use self::sending::{asks_for_job, can_take};
 pub use self::settings::{ATTEMPTS_MAX, BACKOFF_MAX, JobSettings};
 use super::{Request, Scheme, SmolStr, header};
 use crate::fingerprint::Fingerprint;

@@ -1,10 +1,11 @@
 //! How a WebSocket's events travel as ordinary calls.
 //!
 //! An entry does not know whether a service takes WebSockets. So it passes a handshake on as the `GET` that it is,
-//! with a header that no client can set. The holder knows the revision, and makes of that what the guest is to see.
+//! as a call of its own [kind](crate::call::Kind). The holder knows the revision, and makes of that what the guest is to see.
 //! It also marks the response, and the entry holds a connection only for one that is marked.
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 
 use crate::call::{Request, Response, header};
 use crate::removed_headers::is_of_grip;
@@ -12,12 +13,11 @@ use crate::stream::Streams;
 use crate::tenant::Ownership;
 use crate::{Code, Generation, Problem};
 
-/// The guest sees it too, and can rely on it.
+/// No client can set it, so a guest can rely on it.
 pub const HEADER: &str = "torpor-socket";
 pub const EVENTS: &str = "application/websocket-events";
-const MALFORMED: &str = "malformed";
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SocketCall {
     /// It lacks a key, or has another version than 13.
     Malformed,
@@ -28,25 +28,6 @@ pub enum SocketCall {
 }
 
 impl SocketCall {
-    pub fn of(request: &Request) -> Option<SocketCall> {
-        let mut words = str::from_utf8(request.header(HEADER)?).ok()?.split(' ');
-        let id = words.next().and_then(|it| u64::from_str_radix(it, 16).ok());
-        Some(match (id, words.next().and_then(|it| it.parse().ok())) {
-            (None, _) => SocketCall::Malformed,
-            (Some(id), None) => SocketCall::Handshake(id),
-            (Some(id), Some(generation)) => SocketCall::Events(id, Generation(generation)),
-        })
-    }
-
-    pub fn mark(self, request: &mut Request) {
-        let value = match self {
-            SocketCall::Malformed => MALFORMED.into(),
-            SocketCall::Handshake(id) => format!("{id:016x}"),
-            SocketCall::Events(id, generation) => format!("{id:016x} {generation}"),
-        };
-        request.headers.push(HEADER, value);
-    }
-
     /// It also keeps the connection on one side of a canary.
     pub fn id(self) -> Option<u64> {
         match self {
@@ -59,10 +40,10 @@ impl SocketCall {
 /// Makes a pinned call's request what its guest is to see.
 pub fn present(
     request: &mut Request,
+    call: Option<SocketCall>,
     takes_websockets: bool,
     ownership: Ownership,
 ) -> Result<(), Problem> {
-    let call = SocketCall::of(request);
     match call {
         Some(SocketCall::Events(_, opened)) if ownership.came_after(opened) => {
             return Err(Code::ServiceNotFound.because("the connection's service was deleted"));
@@ -70,8 +51,7 @@ pub fn present(
         Some(SocketCall::Events(..)) if !takes_websockets => {
             return Err(Code::InvalidRequest.because("the service no longer takes WebSockets"));
         }
-        Some(_) if !takes_websockets => request.headers.retain(|name| name != HEADER),
-        None if !takes_websockets => {}
+        _ if !takes_websockets => {}
         Some(SocketCall::Malformed) => {
             let detail = "a WebSocket needs a Sec-WebSocket-Key, and Sec-WebSocket-Version: 13";
             return Err(Code::InvalidRequest.because(detail));
@@ -83,9 +63,13 @@ pub fn present(
         Some(SocketCall::Handshake(id)) => {
             remove_forged(request);
             request.body = Bytes::from_static(b"OPEN\r\n");
+            request.headers.push(HEADER, format!("{id:016x}"));
             carry_events(request, id);
         }
-        Some(SocketCall::Events(id, _)) => carry_events(request, id),
+        Some(SocketCall::Events(id, opened)) => {
+            request.headers.push(HEADER, format!("{id:016x} {opened}"));
+            carry_events(request, id);
+        }
     }
     Ok(())
 }
@@ -145,9 +129,8 @@ mod tests {
         ];
         let mut request =
             Request { method: "GET".into(), headers: forged.into(), ..Request::default() };
-        call.into_iter().for_each(|it| it.mark(&mut request));
         let ownership = Ownership { number: 1, floor: Generation(4) };
-        present(&mut request, takes_websockets, ownership).map(|()| request)
+        present(&mut request, call, takes_websockets, ownership).map(|()| request)
     }
 
     #[test]

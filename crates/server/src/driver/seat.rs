@@ -211,16 +211,7 @@ mod tests {
 
     async fn call(inputs: &Inputs, timeout: Option<Duration>) -> Option<Problem> {
         let service = ServiceId::from_host("a.b.c", "c").unwrap();
-        let request = Request::default();
-        let call = Call {
-            ids: Default::default(),
-            service,
-            key: None,
-            timeout,
-            uncertainty: Duration::ZERO,
-            is_hurried: false,
-            request,
-        };
+        let call = Call { timeout, ..Call::new(Default::default(), service, Request::default()) };
         inputs.seat(&call, now()).unwrap().call(call.into(), now(), drop).await.err()
     }
 

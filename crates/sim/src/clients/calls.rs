@@ -7,7 +7,7 @@ use torpor_check::history::{self, Answer, Ending};
 use torpor_core::event::{Event, FencedReply, RequestId};
 use torpor_core::telemetry::calls::Begun;
 use torpor_model::call::requests::Origin;
-use torpor_model::call::{Call, CallIds, LedgerStatus, Reply, Request, Scheme};
+use torpor_model::call::{Call, CallIds, Kind, LedgerStatus, Reply, Request, Scheme};
 use torpor_model::overload::Overload;
 use torpor_model::stream::Streams;
 use torpor_model::{CallKey, Code, Instant, Outcome, OutcomeKind, ServiceId, limits};
@@ -158,18 +158,8 @@ impl World {
         }
         trace!(self, "client sends call {} to n{}", id.0, entry.0);
         self.clients.calls.insert(id, OpenCall { record, begun: None, asked, deployed, then });
-        (
-            id,
-            Call {
-                ids: CallIds::new(id.0),
-                service,
-                key,
-                timeout,
-                uncertainty: Duration::ZERO,
-                is_hurried: false,
-                request,
-            },
-        )
+        let ids = CallIds::new(id.0);
+        (id, Call { ids, key, timeout, ..Call::new(Kind::Client, service, request) })
     }
 
     /// An entry that forwards a call knows only its client's timeout. The service's own is then for

@@ -11,7 +11,7 @@ use torpor_core::control::{ControlReply, ControlRequest};
 use torpor_core::event::{Event, FencedReply, RequestId};
 use torpor_model::activation::{Activation, Ending};
 use torpor_model::call::job::{JobCall, JobId, JobOp, JobReply, JobSettings, Sending};
-use torpor_model::call::{Call, CallIds, Request, header};
+use torpor_model::call::{Call, CallIds, Kind, Request, header};
 use torpor_model::key_value::{KeyValueCall, KeyValueOp, KeyValueReply};
 use torpor_model::stream::Streams;
 use torpor_model::{
@@ -251,15 +251,7 @@ impl World {
             ..Request::default()
         };
         let ids = CallIds::new(id.0);
-        let call = Call {
-            ids,
-            service,
-            key,
-            timeout: None,
-            uncertainty: ms(0),
-            is_hurried: false,
-            request,
-        };
+        let call = Call { ids, key, ..Call::new(Kind::Client, service, request) };
         let then: Then<_> = Box::new(move |world: &mut World, result: Result<JobId, Problem>| {
             world.end_send(number, &result);
             then(world, result.is_ok());
@@ -279,8 +271,8 @@ impl World {
             let random = JobId(u128::from(world.dice.any()).to_le_bytes());
             let terms = (Some(&SECRET_KEY), "localhost", world.setup.key_margin);
             let begun = found.and_then(|record| {
-                let stable = &record.release.as_ref().expect("it is deployed").stable;
-                Ok((record.generation, Sending::begin(&call, stable, random, terms)?))
+                let release = record.release.as_ref().expect("it is deployed");
+                Ok((record.generation, Sending::begin(&call, release, random, terms)?))
             });
             let (generation, (sending, job)) = match begun {
                 Ok(begun) => begun,
@@ -404,7 +396,7 @@ impl World {
         (nonce, wake): (u64, Duration),
         ending: &mut Ending,
     ) -> Option<Purpose> {
-        let id = parsed(Some(request.job()?));
+        let id = parsed(Some(request.header(header::JOB)?));
         *self.clients.jobs.guests.entry(service.clone()).or_default() += 1;
         if let Some(tick) = request.header(header::TICK) {
             let tick =

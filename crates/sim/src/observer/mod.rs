@@ -278,9 +278,7 @@ impl World {
                     self.observer.sublet.extend(names.map(|it| (to, it)));
                 }
             }
-            Message::Call(CallMessage::Dispatch { id, call, .. })
-                if !call.request.is_background() =>
-            {
+            Message::Call(CallMessage::Dispatch { id, call, .. }) if !call.kind.is_background() => {
                 let (call, sent) = (guests::call_of(&call.request), self.now);
                 self.observe_forwarding(RequestId(call));
                 if call != id.0 {
@@ -289,7 +287,7 @@ impl World {
                 self.observer.dispatches.push(Dispatch { call, holder: to, sent, returned: None });
                 self.reach(Rare::Forwarded);
             }
-            Message::Call(CallMessage::Return { call, .. }) if !call.request.is_background() => {
+            Message::Call(CallMessage::Return { call, .. }) if !call.kind.is_background() => {
                 let call = guests::call_of(&call.request);
                 let mut dispatches = self.observer.dispatches.iter_mut();
                 if let Some(dispatch) = dispatches.rfind(|it| (it.call, it.holder) == (call, from))

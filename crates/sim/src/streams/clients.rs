@@ -4,7 +4,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use torpor_core::event::{Event, FencedReply, Port, RequestId};
-use torpor_model::call::{Call, CallIds, Reply};
+use torpor_model::call::{Call, CallIds, Kind, Reply};
 use torpor_model::stream::{Duplex, Frame, Piece, Reader, Streams};
 use torpor_model::{Instant, MachineTime, Outcome, Problem, ServiceId};
 use torpor_state::map::NodeId;
@@ -56,16 +56,8 @@ impl World {
         if let Behaviour::Downloads(target) = draft.behaviour {
             (request.method, request.target) = ("GET".into(), target.into());
         }
-        let (key, timeout, uncertainty) = Default::default();
-        let call = Call {
-            ids: CallIds::new(number),
-            service: draft.service.clone(),
-            key,
-            timeout,
-            uncertainty,
-            is_hurried: false,
-            request,
-        };
+        let call = Call::new(Kind::Client, draft.service.clone(), request);
+        let call = Call { ids: CallIds::new(number), ..call };
         self.streaming.scripts.insert(number, draft.behaviour.clone());
         self.streaming
             .clients

@@ -6,11 +6,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use torpor_model::call::{Reply, Side, never_started};
-use torpor_model::channel::socket_call::{self, SocketCall};
+use torpor_model::call::{Reply, Side, bind, never_started};
 use torpor_model::overload::Overload;
 use torpor_model::stream::Streams;
-use torpor_model::{Code, Digest, Generation, Instant, Name, Problem, Release, ServiceId};
+use torpor_model::{Code, Digest, Generation, Instant, Name, Problem, ServiceId};
 use torpor_state::disk::ReadId;
 use torpor_state::map::{GroupId, NodeId};
 use torpor_state::planted::Bug;
@@ -20,11 +19,11 @@ use super::cells::Submission;
 use super::lookups::Lookups;
 use super::route_cache::RouteCache;
 use crate::call::StreamMessage;
+use crate::call::caller_owner;
 use crate::call::entry::DEADLINE_GRACE;
 use crate::call::host_calls::InheritedClaim;
 use crate::call::timeouts::Changes;
 use crate::call::{AcceptedCall, BEHIND_CALLS, CallId, PinnedCall, ROUTE_WAIT};
-use crate::call::{caller_owner, own_files};
 use crate::config::{LEASE, TICK, max_elapsed, min_elapsed};
 use crate::event::Effect;
 use crate::io::{Io, Signal};
@@ -283,9 +282,7 @@ fn pin(
     io: &mut Io,
 ) {
     accepted.arrival.route_ends = leases.ends(lease, io.now);
-    if let Some(Err(problem)) =
-        route.as_ref().map(|it| caller_owner::check(&accepted.call.request, it))
-    {
+    if let Some(Err(problem)) = route.as_ref().map(|it| caller_owner::check(&accepted.call, it)) {
         return accepted.reject(problem, io);
     }
     let service = &accepted.call.service;
@@ -297,51 +294,23 @@ fn pin(
     if let Some(refusal) = record.cause.refusal(service) {
         return accepted.reject(refusal, io);
     }
-    let (schedules, request) = (&release.stable.schedules, &accepted.call.request);
-    let own_listing = own_files::listing(request);
-    let has_listing = |lot: &u64| {
-        release.revision(*lot).routes.iter().any(|it| Some(it.component) == own_listing)
-    };
-    let lot = match request.schedule() {
-        None if own_listing.is_some() => Some(0).filter(has_listing).unwrap_or(Release::STABLE_LOT),
-        None => release.settled_lot(&accepted.call).unwrap_or_else(|| io.draw()),
-        Some(cron) if schedules.iter().any(|it| it.is_named(cron, &request.target)) => {
-            Release::STABLE_LOT
-        }
-        // The route lease thus ends a schedule at the acknowledgment, even if a tick was claimed.
-        Some(_) => return accepted.reject(Code::NotFound.because("the schedule is gone"), io),
-    };
-    let revision = release.revision(lot);
-    let route = own_files::first_route(revision, request);
-    let has_files = route.is_some_and(|it| it.files.is_some());
-    let may_fall_through = has_files && revision.route(&request.target) != route;
-    let takes_websockets = revision.websockets && route.is_some_and(|it| it.files.is_none());
-    let is_submission = match Submission::is_wanted(request, &release.stable) {
-        // Each of a connection's calls has its handshake's headers, and none can wait as a job.
-        _ if takes_websockets && SocketCall::of(request).is_some() => false,
-        Ok(is_wanted) => is_wanted,
+    let binding = match bind(&accepted.call, release, || io.draw()) {
+        Ok(binding) => binding,
         Err(problem) => return accepted.reject(problem, io),
     };
-    let allowed = match accepted.call.key {
-        _ if is_submission => Streams::Neither,
-        Some(_) => Streams::Neither,
-        // Its component may yet need the body.
-        None if may_fall_through => Streams::Response,
-        None if revision.streams_on(route) => Streams::Both,
-        None => Streams::Announced,
-    };
+    let (lot, revision) = (binding.lot, release.revision(binding.lot));
     let streams = &mut accepted.call.request.streams;
-    if *streams == Streams::Both && allowed < Streams::Both {
+    if *streams == Streams::Both && binding.streams < Streams::Both {
         return accepted.tell_stream(StreamMessage::WantWhole, io);
     }
-    *streams = allowed.min(*streams);
+    *streams = binding.streams.min(*streams);
     // Its result will need this, so the question goes beside the wake and the run. A key-value operation
     // brings the answer anyway.
     let has_data = !revision.capabilities.key_value_stores.is_empty();
     if accepted.id.entry == io.config.node && accepted.call.key.is_none() && !has_data {
         io.peers.clock.check_route(accepted.arrival.received);
     }
-    let Some(component) = route.map(|route| own_listing.unwrap_or(route.component)) else {
+    let Some(component) = binding.component else {
         let problem = Code::ServiceNotFound.because(format!("no route of {service} has this path"));
         let canary = !std::ptr::eq(&release.stable, revision);
         let side = revision.routes.first().map(|it| Side { canary, revision: it.component });
@@ -375,19 +344,18 @@ fn pin(
         io.signal(Signal::ShortTimeout(accepted.id));
     }
     // These are tried again when they are refused, so none waits long on a schedule or a claim that may be gone.
-    let is_background = accepted.call.request.is_background();
+    let is_background = accepted.call.kind.is_background();
     let mut start_by = if is_background { io.now + min_elapsed(LEASE) } else { Instant::NEVER };
     if is_forwarded && accepted.call.key.is_none() {
         start_by = start_by.min(accepted.given_up_at());
     }
-    let request = &mut accepted.call.request;
-    if let Err(problem) = socket_call::present(request, takes_websockets, record.ownership) {
+    if let Err(problem) = binding.present(&mut accepted.call, record.ownership, &io.config.domain) {
         return accepted.reject(problem, io);
     }
     let (record, stops_at, acts_until) = (record.clone(), accepted.deadline.at(), Instant(0));
     caller_owner::remove(&mut accepted.call.request);
     let inherited_claims = InheritedClaim::take(&mut accepted.call.request);
-    let begun = is_submission.then(|| Submission::begin(&mut accepted.call, &release.stable, io));
+    let begun = binding.is_submission.then(|| Submission::begin(&mut accepted.call, release, io));
     let submission = match begun.transpose() {
         Ok(submission) => submission.map(Box::new),
         Err(problem) => return accepted.reject(problem, io),

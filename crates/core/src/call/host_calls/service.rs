@@ -7,13 +7,13 @@
 use std::time::Duration;
 
 use torpor_model::call::requests::Origin;
-use torpor_model::call::{Call, Request, header};
+use torpor_model::call::{Call, Kind, Request, header};
 use torpor_model::grants::OWN_FILES;
 use torpor_model::host_call::{HostCall, ServiceCall};
 use torpor_model::limits::CALL_DEPTH_MAX;
 use torpor_model::{CallKey, Code, Instant, Problem, ServiceId};
 
-use crate::call::{PinnedCall, caller_owner, own_files};
+use crate::call::{PinnedCall, caller_owner};
 use crate::event::RequestId;
 use crate::io::Io;
 
@@ -52,26 +52,17 @@ pub(super) fn prepare(
     // A service with that name was reachable before, and stays so for those that are granted it.
     let is_granted = pinned.revision().capabilities.allowed_services.contains(&service)
         || service == parent.service.service && request.header(header::DELAY_MS).is_some();
-    let service = if service.as_str() == OWN_FILES && !is_granted {
-        own_files::pass(pinned.revision(), &mut request)?;
-        parent.service.clone()
+    let (kind, service) = if service.as_str() == OWN_FILES && !is_granted {
+        let route = pinned.revision().files_for(&request.target);
+        let route =
+            route.ok_or_else(|| Code::ServiceNotFound.because("no files have this path"))?;
+        (Kind::OwnFile(route.component), parent.service.clone())
     } else {
-        ServiceId { tenant: parent.service.tenant.clone(), service }
+        (Kind::Service, ServiceId { tenant: parent.service.tenant.clone(), service })
     };
     let id = RequestId::of_call(Origin::Service, io.number());
     let ids = parent.ids.of_callee(io.draw_for(id));
-    Ok((
-        id,
-        Call {
-            ids,
-            service,
-            key,
-            timeout,
-            uncertainty: Default::default(),
-            is_hurried: false,
-            request,
-        },
-    ))
+    Ok((id, Call { ids, key, timeout, ..Call::new(kind, service, request) }))
 }
 
 /// Holds a call that is made just now to its caller's time.

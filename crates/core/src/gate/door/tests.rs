@@ -12,15 +12,7 @@ const START: Instant = Instant(1 << 40);
 fn call(host: &str, key: Option<&str>) -> Call {
     let request = Request::default();
     let (service, key) = (ServiceId::from_host(host, "c"), key.map(|it| it.parse().unwrap()));
-    Call {
-        ids: Default::default(),
-        service: service.unwrap(),
-        key,
-        timeout: None,
-        uncertainty: Duration::ZERO,
-        is_hurried: false,
-        request,
-    }
+    Call { key, ..Call::new(Default::default(), service.unwrap(), request) }
 }
 
 /// The tenant has ten calls left open, and has just had its probe. Another floods the thread.

@@ -8,7 +8,8 @@ use super::{BODY_BYTES_MAX, DELAY_MAX, JobId, JobKey, JobRequest, NewJob};
 use crate::call::{Call, Request, Response, header};
 use crate::fingerprint::{Fingerprint, KeyedRequest};
 use crate::secret::SecretKey;
-use crate::{Code, Digest, Problem, Revision, Size};
+use crate::text::quote;
+use crate::{Code, Digest, Problem, Release, Revision, Size};
 
 const RESPOND_ASYNC: &str = "respond-async";
 
@@ -36,6 +37,13 @@ pub fn asks_for_job(request: &Request) -> bool {
     })
 }
 
+/// Whether an attempt with this request could succeed there.
+pub fn can_take(revision: &Revision, request: &Request) -> bool {
+    let is_read = matches!(&*request.method, "GET" | "HEAD");
+    revision.jobs.is_some()
+        && revision.route(&request.target).is_some_and(|it| it.files.is_none() || is_read)
+}
+
 /// Its `Torpor-Delay-Ms`.
 pub fn delay_of(request: &Request) -> Result<Option<Duration>, Problem> {
     let Some(text) = request.header(header::DELAY_MS) else { return Ok(None) };
@@ -50,19 +58,29 @@ pub fn delay_of(request: &Request) -> Result<Option<Duration>, Problem> {
 }
 
 impl Sending {
-    /// `stable` is the service's stable revision. A job without a key gets `random` as its ID.
+    /// A job without a key gets `random` as its ID.
     /// `margin` is as for [`Limits::keeps_keys_for`](crate::Limits::keeps_keys_for), and `domain` is the cluster's.
     pub fn begin(
         call: &Call,
-        stable: &Revision,
+        release: &Release,
         random: JobId,
         (secret, domain, margin): (Option<&SecretKey>, &str, Option<Duration>),
     ) -> Result<(Sending, NewJob), Problem> {
         let (service, mut request) = (&call.service, call.request.clone());
-        let settings = stable.jobs.ok_or_else(|| {
+        let revision = release.of_jobs();
+        let settings = revision.jobs.ok_or_else(|| {
             let detail = format_args!("{service} takes no jobs: its manifest needs a table [jobs]");
             Code::InvalidRequest.because(detail)
         })?;
+        if !release.revisions().any(|it| can_take(it, &request)) {
+            let path = quote(request.target.split('?').next().unwrap_or_default());
+            return Err(match revision.route(&request.target) {
+                Some(_) => Code::InvalidRequest.because(format_args!(
+                    "{service} has only files at {path}, so give a component a route for this job"
+                )),
+                None => Code::NotFound.because(format_args!("no route of {service} has {path}")),
+            });
+        }
         let delay = delay_of(&request)?.unwrap_or_default();
         if delay > DELAY_MAX {
             let detail = format!("a job's delay is up to {} ms, or 30 days", DELAY_MAX.as_millis());
@@ -82,8 +100,8 @@ impl Sending {
             JobId(*digest.first_chunk().expect("it has 32"))
         });
         let key = keyed.as_ref().map(|it| JobKey {
-            fingerprint: it.fingerprint(stable.credential_headers.as_deref(), secret),
-            retention: stable.limits.keeps_keys_for(margin),
+            fingerprint: it.fingerprint(revision.credential_headers.as_deref(), secret),
+            retention: revision.limits.keeps_keys_for(margin),
         });
         let job = NewJob {
             id,

@@ -1,12 +1,10 @@
 //! Which service a request is for, on what terms, and what its guest gets to see of it.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use http::request::Parts;
 use http::uri::PathAndQuery;
 use http::{HeaderName, Method, Version};
-use torpor_model::call::{Call, Request, header};
+use torpor_model::call::{Call, Kind, Request, header};
 use torpor_model::domain::without_port;
 use torpor_model::stream::Streams;
 use torpor_model::{Name, Problem, ServiceId};
@@ -29,16 +27,8 @@ pub(super) fn address(head: &Parts, service: ServiceId) -> Result<Call, Problem>
     if head.method == Method::CONNECT || !head.uri.path().starts_with('/') {
         return Err(invalid("a call needs a path, and cannot be a CONNECT"));
     }
-    let request = Request::default();
-    Ok(Call {
-        ids: Default::default(),
-        service,
-        key: headers::key(&head.headers)?,
-        timeout: headers::timeout(&head.headers)?,
-        uncertainty: Duration::ZERO,
-        is_hurried: false,
-        request,
-    })
+    let (key, timeout) = (headers::key(&head.headers)?, headers::timeout(&head.headers)?);
+    Ok(Call { key, timeout, ..Call::new(Kind::Client, service, Request::default()) })
 }
 
 pub(super) fn service(authority: &str, domain: &str) -> Result<ServiceId, Problem> {
@@ -75,6 +65,8 @@ pub(super) fn request(
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use torpor_model::Code;
     use torpor_model::limits::TIMEOUT_MAX;
 

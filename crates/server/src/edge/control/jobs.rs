@@ -9,11 +9,11 @@ use serde_json::json;
 use torpor_model::call::job::{
     BODY_BYTES_MAX, JobCall, JobId, JobOp, JobReply, JobRequest, JobStatus, SendBody, Sending,
 };
-use torpor_model::call::{Call, Request, header};
+use torpor_model::call::{Call, Kind, Request, header};
 use torpor_model::key_value::{KeyValueOp, KeyValueReply};
 use torpor_model::limits::{HEADER_BYTES_MAX, KEY_MARGIN};
 use torpor_model::removed_headers::client_may_say;
-use torpor_model::{Code, Invalid, Problem, Revision, ServiceId};
+use torpor_model::{Invalid, Problem, Release, ServiceId};
 
 use super::stores::Store;
 use super::{ControlEdge, JSON_TIME_MAX, parse, render};
@@ -58,17 +58,11 @@ impl ControlEdge {
                 let sent = parse::settings(
                     &self.read(&mut seat, body, SEND_BYTES_MAX, JSON_TIME_MAX).await?,
                 )?;
-                let call = Call {
-                    ids: Default::default(),
-                    request: request(sent, &service.host(&self.health.domain))?,
-                    service: service.clone(),
-                    key: headers::key(&head.headers)?,
-                    timeout: None,
-                    uncertainty: Default::default(),
-                    is_hurried: false,
-                };
+                let request = request(sent, &service.host(&self.health.domain))?;
+                let key = headers::key(&head.headers)?;
+                let call = Call { key, ..Call::new(Kind::Client, service.clone(), request) };
                 let (store, release) = Store::of_service(seat, service).await?;
-                return self.send_job(&store, &release.stable, call).await;
+                return self.send_job(&store, &release, call).await;
             }
             JobRoute::List => listing(head)?,
             JobRoute::Get(id) => JobOp::Get(id),
@@ -90,17 +84,12 @@ impl ControlEdge {
     async fn send_job(
         &self,
         store: &Store<'_>,
-        stable: &Revision,
+        release: &Release,
         call: Call,
     ) -> Result<Answer, Problem> {
-        if stable.route(&call.request.target).is_none() {
-            return Err(
-                Code::NotFound.because(format!("no route of {} has this path", call.service))
-            );
-        }
         let (secret, random) = (self.secret_key.as_ref(), JobId(fastrand::u128(..).to_be_bytes()));
         let terms = (secret, self.health.domain.as_str(), Some(KEY_MARGIN));
-        let (sending, job) = Sending::begin(&call, stable, random, terms)?;
+        let (sending, job) = Sending::begin(&call, release, random, terms)?;
         // The job's row is its key's receipt.
         let reply = job_reply(store.write(operation(JobOp::Send(job.into())), None).await?);
         let JobReply::Sent(first) = reply else { unreachable!("{reply:?} for a new job") };

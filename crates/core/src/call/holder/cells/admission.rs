@@ -147,6 +147,7 @@ impl Cells {
                 deadline: io.on_machine(deadline),
                 may_be_extended,
             },
+            kind: pinned.accepted.call.kind.clone(),
             service: pinned.accepted.call.service.clone(),
             component: pinned.component,
             image,

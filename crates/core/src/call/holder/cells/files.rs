@@ -7,6 +7,7 @@ use std::sync::Arc;
 use torpor_fair::Tally;
 use torpor_model::activation::{ActivationId, HostId};
 use torpor_model::call::Request;
+use torpor_model::call::{Kind, first_route};
 use torpor_model::channel::socket_call;
 use torpor_model::files::{FileOrder, Files};
 use torpor_model::overload::Overload;
@@ -14,7 +15,7 @@ use torpor_model::stream::Streams;
 use torpor_model::{Digest, Name, ServiceId};
 
 use super::{Admitted, Cells, Stage, refuse};
-use crate::call::{PinnedCall, own_files};
+use crate::call::PinnedCall;
 use crate::code::in_use::InUse;
 use crate::event::Effect;
 use crate::io::{Io, Signal};
@@ -49,24 +50,24 @@ impl PinnedCall {
     pub(super) fn files(&self) -> Option<(&str, &Arc<Files>)> {
         let revision = Some(self.revision())
             .filter(|it| it.routes.iter().any(|route| route.files.is_some()))?;
-        let request = &self.accepted.call.request;
-        let route = own_files::first_route(revision, request)?;
-        let is_here = route.component == self.component || own_files::listing(request).is_some();
+        let call = &self.accepted.call;
+        let route = first_route(call, revision)?;
+        let is_here = route.component == self.component || matches!(call.kind, Kind::OwnFile(_));
         Some((&route.prefix, route.files.as_ref().filter(|_| is_here)?))
     }
 
     /// The one that gets the call if its files do not have the path.
     fn component_behind_files(&self) -> Option<Digest> {
-        let request = &self.accepted.call.request;
-        let route = self.revision().route(&request.target).filter(|it| it.files.is_none())?;
-        own_files::listing(request).is_none().then_some(route.component)
+        let call = &self.accepted.call;
+        let route = self.revision().route(&call.request.target).filter(|it| it.files.is_none())?;
+        (!matches!(call.kind, Kind::OwnFile(_))).then_some(route.component)
     }
 
     /// From now on it is a call to that component, under the same generation and lease.
     pub(super) fn fall_through(&mut self) {
         self.component = self.component_behind_files().expect("its order named one");
         let (websockets, ownership) = (self.revision().websockets, self.record.ownership);
-        socket_call::present(&mut self.accepted.call.request, websockets, ownership)
+        socket_call::present(&mut self.accepted.call.request, None, websockets, ownership)
             .expect("no call of a WebSocket goes to files");
         if !self.revision().streaming {
             let streams = &mut self.accepted.call.request.streams;

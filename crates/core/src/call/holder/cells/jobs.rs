@@ -6,12 +6,12 @@
 use std::time::Duration;
 
 use torpor_model::activation::{ActivationId, HostId};
-use torpor_model::call::job::{self, JobCall, JobId, JobOp, JobReply, NewJob, Sending};
-use torpor_model::call::{Call, LedgerStatus, Reply, Request, Timing, header};
+use torpor_model::call::job::{JobCall, JobId, JobOp, JobReply, NewJob, Sending};
+use torpor_model::call::{Call, LedgerStatus, Reply, Timing};
 use torpor_model::host_call::{HostFailure, HostReply, HostResult};
 use torpor_model::key_value::{KeyValueCall, KeyValueOp, KeyValueReply};
 use torpor_model::overload::Overload;
-use torpor_model::{Code, Outcome, Problem, Revision};
+use torpor_model::{Code, Outcome, Problem, Release};
 use torpor_state::Access;
 
 use super::ending::conclude;
@@ -34,36 +34,13 @@ pub(in crate::call) struct Submission {
 }
 
 impl Submission {
-    /// Whether the request is to become a job of the service with this `stable` revision. One that takes no jobs
-    /// runs it at once, as a preference allows, unless it has a delay.
-    pub fn is_wanted(request: &Request, stable: &Revision) -> Result<bool, Problem> {
-        let has_delay = request.header(header::DELAY_MS).is_some();
-        match (stable.jobs, request.job().is_some()) {
-            (Some(_), true) => Ok(false),
-            (None, true) => Err(Code::NotFound.because("the present generation takes no jobs")),
-            (None, false) if !has_delay => Ok(false),
-            _ if !job::asks_for_job(request) => match has_delay {
-                true => Err(Code::InvalidRequest
-                    .because("Torpor-Delay-Ms needs the header \"Prefer: respond-async\"")),
-                false => Ok(false),
-            },
-            (Some(jobs), _) if !jobs.public && request.header(header::CALLER).is_none() => {
-                Err(Code::Forbidden.because(
-                    "the service takes jobs only from its tenant's services and tokens, \
-                     as it lacks `public = true` under [jobs]",
-                ))
-            }
-            _ => Ok(true),
-        }
-    }
-
     /// Takes the call's key and its body. The job's row stands for the key's record, so the ledger has no part.
-    pub fn begin(call: &mut Call, stable: &Revision, io: &mut Io) -> Result<Submission, Problem> {
+    pub fn begin(call: &mut Call, release: &Release, io: &mut Io) -> Result<Submission, Problem> {
         let random =
             JobId((u128::from(io.draw()) << u64::BITS | u128::from(io.draw())).to_be_bytes());
         let (config, margin) = (&io.config, io.config.bounds.key_margin);
         let terms = (config.secret_key.as_ref(), config.domain.as_str(), margin);
-        let (sending, job) = Sending::begin(call, stable, random, terms)?;
+        let (sending, job) = Sending::begin(call, release, random, terms)?;
         (call.key, call.request.body) = Default::default();
         Ok(Submission { sending, job: Some(job) })
     }
@@ -157,7 +134,7 @@ impl Cells {
     /// An attempt waits in no queue, and passes no call that could start. It leaves a cell free for each that its
     /// tenant has, and a part of the tenant's quota, so that the tenant's callers find room too.
     pub(super) fn refusal_of_attempt(&mut self, call: &Call, io: &mut Io) -> Option<Problem> {
-        call.request.job()?;
+        call.kind.is_attempt().then_some(())?;
         let (tenant, free_cells) = (&call.service.tenant, self.hosts.free_cells());
         let held = self.queue.held_by(tenant);
         let room = quota_grant::room_for_attempts(tenant, self.calls_of(tenant), io)

@@ -124,7 +124,7 @@ impl Cells {
                 if let Some(problem) = self.refusal_of_attempt(call, io) {
                     return refuse(pinned, problem, io);
                 }
-                if call.request.job().is_some() {
+                if call.kind.is_attempt() {
                     self.turned_away.admitted(&call.service);
                 }
                 self.enter(pinned, 0, leases, io)

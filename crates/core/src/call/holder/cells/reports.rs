@@ -92,8 +92,8 @@ impl Cells {
         let since = admitted.stream.as_ref().map_or(since, |stream| stream.moved_at.max(since));
         let response = admitted.wanted_part(it.response);
         let pinned = &mut admitted.pinned;
-        let due = if pinned.accepted.call.request.is_background() {
-            if pinned.accepted.call.request.schedule().is_some() {
+        let due = if pinned.accepted.call.kind.is_background() {
+            if pinned.accepted.call.kind.is_firing() {
                 let reply = reply(pinned, Outcome::Success(response.clone()), timing);
                 let valid_until = io.peers.translate(id.entry, lease_ends, io.now);
                 id.tell(CallMessage::Responded { id: id.request, reply, valid_until }, io);
@@ -221,13 +221,13 @@ impl Admitted {
 
     /// Of a firing only the status is recorded, and of an attempt also why it failed. The rest must not travel to its leader.
     fn wanted_part(&self, mut response: Response) -> Response {
-        let request = &self.pinned.accepted.call.request;
-        if request.job().is_some() && response.status >= 400 {
+        let kind = &self.pinned.accepted.call.kind;
+        if kind.is_attempt() && response.status >= 400 {
             let after =
                 response.headers.get(header::RETRY_AFTER).filter(|it| it.len() <= DETAIL_BYTES_MAX);
             response.headers = after.map(|it| (header::RETRY_AFTER, it)).into_iter().collect();
             response.body.truncate(DETAIL_BYTES_MAX);
-        } else if request.is_background() {
+        } else if kind.is_background() {
             (response.headers, response.body) = Default::default();
         }
         response

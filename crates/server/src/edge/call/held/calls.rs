@@ -6,8 +6,8 @@ use std::time::Duration;
 use torpor_cell::now;
 use torpor_core::telemetry::calls::Begun;
 use torpor_model::call::requests::Origin;
-use torpor_model::call::{Call, Reply, Request};
-use torpor_model::{Executed, Instant, MachineTime, Outcome, Problem, ServiceId};
+use torpor_model::call::{Call, Reply};
+use torpor_model::{Executed, Instant, MachineTime, Outcome, Problem};
 
 use crate::driver::Inputs;
 use crate::edge::call::cookies::Author;
@@ -32,10 +32,10 @@ pub(crate) struct Caller {
 }
 
 impl Caller {
-    pub(super) async fn call(&self, service: &ServiceId, request: Request) -> (Outcome, Author) {
+    pub(super) async fn call(&self, call: Call) -> (Outcome, Author) {
         let (began, mut pause) = (now(), FIRST_PAUSE);
         loop {
-            let (reply, author) = self.call_once(service, request.clone()).await;
+            let (reply, author) = self.call_once(call.clone()).await;
             let is_unrun =
                 matches!(&reply.outcome, Outcome::Problem(it) if it.executed == Executed::No);
             if !(is_unrun && reply.invites_retry()) || now() - began >= REPEAT_FOR {
@@ -46,11 +46,9 @@ impl Caller {
         }
     }
 
-    async fn call_once(&self, service: &ServiceId, request: Request) -> (Reply, Author) {
-        let (ids, arrived, service) = (new_ids(), now(), service.clone());
-        let (key, timeout, uncertainty) = Default::default();
-        let call =
-            Box::new(Call { ids, service, key, timeout, uncertainty, is_hurried: false, request });
+    async fn call_once(&self, call: Call) -> (Reply, Author) {
+        let (ids, arrived) = (new_ids(), now());
+        let call = Box::new(Call { ids, ..call });
         let opened = (Some(call.service.clone()), Begun::of(&call, Origin::Client, arrived));
         let reply = self.ask(call, arrived).await.unwrap_or_else(|it| Reply::unrecorded(it, false));
         let ended = now();

@@ -99,7 +99,8 @@ pub(super) fn mark(call: &mut Call, head: &Parts, slot: &ConnectionSlot) -> Resu
         return Err(no_room_for("connections"));
     }
     let id = u64::from_be_bytes(call.ids.own.0);
-    key.map_or(SocketCall::Malformed, |_| SocketCall::Handshake(id)).mark(&mut call.request);
+    let handshake = key.map_or(SocketCall::Malformed, |_| SocketCall::Handshake(id));
+    call.kind = torpor_model::call::Kind::Socket(handshake);
     Ok(())
 }
 

@@ -13,7 +13,7 @@ use tokio::time::{Instant, Sleep, sleep_until};
 use torpor_fair::Permit;
 use torpor_grip::frames::{Decoder, Received};
 use torpor_grip::{Conversation, DISCONNECT, Events, Orders};
-use torpor_model::call::Response;
+use torpor_model::call::{Call, Kind, Request, Response};
 use torpor_model::channel::Closure;
 use torpor_model::channel::socket_call::SocketCall;
 use torpor_model::{Outcome, ServiceId};
@@ -163,6 +163,10 @@ impl Reading {
 }
 
 impl Guest {
+    fn call(&self, request: Request) -> Call {
+        Call::new(Kind::Socket(self.conversation.call), self.service.clone(), request)
+    }
+
     /// Thousands of clients may answer one publish.
     async fn take_in_turn(&mut self, received: Received, wire: &mut Wire) {
         turns::note(Some(&self.service.tenant));
@@ -180,7 +184,7 @@ impl Guest {
         end.iter().flatten().for_each(|closure| messages.push_close(closure));
         if !(self.conversation.is_detached || (messages.is_empty() && end.is_some())) {
             let request = self.conversation.request(messages.into_body());
-            match wire.beside(self.holding.caller.call(&self.service, request)).await {
+            match wire.beside(self.holding.caller.call(self.call(request))).await {
                 (Outcome::Success(response), author) => {
                     self.obey(&response, &author, &wire.socket).await
                 }
@@ -230,7 +234,7 @@ impl Guest {
         };
         let tell = async {
             let request = self.conversation.request(last?);
-            Some(self.holding.caller.call(&self.service, request).await)
+            Some(self.holding.caller.call(self.call(request)).await)
         };
         tokio::join!(wire.finish(), tell);
     }
