@@ -5,6 +5,7 @@
 
 mod of_0_4;
 pub mod of_0_5;
+mod of_0_6;
 
 use std::fs;
 use std::net::TcpListener;

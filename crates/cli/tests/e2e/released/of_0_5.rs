@@ -44,7 +44,7 @@ pub fn with_a_tenant_in_doubt() -> (Cluster, String) {
     (cluster, tenant)
 }
 
-fn assert_confirmed(cluster: &Cluster) {
+pub(super) fn assert_confirmed(cluster: &Cluster) {
     assert_whole(cluster);
     ["keyed", "ended"].into_iter().for_each(|tenant| assert_stays_void(cluster, tenant));
 }
