@@ -1,15 +1,25 @@
-//! Keeps a service from setting cookies for other tenants' addresses.
+//! Keeps a service from setting or clearing cookies for other tenants' addresses.
 //!
 //! Clients disagree on which of several `Domain` attributes counts, and some decode quotes, escapes or
 //! Unicode in one. So every attribute must be harmless, and only a plain name can be.
 
 use http::header::{Entry, SET_COOKIE};
-use http::{HeaderMap, HeaderName};
-use torpor_model::domain::is_under;
+use http::{HeaderMap, HeaderName, HeaderValue};
+use torpor_model::domain::{is_under, without_port};
 use torpor_model::{Name, ServiceId};
 
 /// Browsers ignore it, but Java's client does not.
 const SET_COOKIE2: HeaderName = HeaderName::from_static("set-cookie2");
+const CLEAR_SITE_DATA: HeaderName = HeaderName::from_static("clear-site-data");
+/// What a browser clears for one origin. It clears cookies for the whole registrable domain.
+const OF_ONE_ORIGIN: [&str; 6] = [
+    r#""cache""#,
+    r#""clientHints""#,
+    r#""executionContexts""#,
+    r#""prefetchCache""#,
+    r#""prerenderCache""#,
+    r#""storage""#,
+];
 
 /// Removes the cookies that could reach beyond `tenant`, in a cluster with `domain`. Says whether there were any.
 pub fn confine(fields: &mut HeaderMap, tenant: &Name, domain: &str) -> bool {
@@ -26,6 +36,26 @@ pub fn confine(fields: &mut HeaderMap, tenant: &Name, domain: &str) -> bool {
         }
     }
     has_dropped
+}
+
+/// Leaves of `Clear-Site-Data` what spares other tenants, in an answer for `authority`. Says whether it asked for more.
+pub fn confine_clearing(fields: &mut HeaderMap, authority: &str, domain: &str) -> bool {
+    let asks_for = |kind: &str| {
+        let mut values = fields.get_all(CLEAR_SITE_DATA).iter();
+        values.any(|it| String::from_utf8_lossy(it.as_bytes()).contains(kind))
+    };
+    let is_shared = || {
+        let host = without_port(authority).trim_end_matches('.').to_ascii_lowercase();
+        psl::domain_str(&host).is_some_and(|site| is_under(domain, site))
+    };
+    let asks_for_all = asks_for("*");
+    if !(asks_for_all || asks_for("cookies")) || !is_shared() {
+        return false;
+    }
+    let kept = Vec::from_iter(OF_ONE_ORIGIN.into_iter().filter(|it| asks_for_all || asks_for(it)));
+    fields.remove(CLEAR_SITE_DATA);
+    fields.extend(kept.into_iter().map(|it| (CLEAR_SITE_DATA, HeaderValue::from_static(it))));
+    true
 }
 
 /// The values of its `Domain` attributes.
@@ -53,8 +83,6 @@ fn is_confined(value: &[u8], tenant: &Name, domain: &str) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use http::HeaderValue;
-
     use super::*;
 
     fn is_kept(tenant: &str, cookie: &[u8]) -> bool {
@@ -64,6 +92,27 @@ mod tests {
         let has_dropped = confine(&mut fields, &tenant.parse().unwrap(), "apps.example.com");
         assert_eq!(fields.len(), if has_dropped { 0 } else { 2 });
         !has_dropped
+    }
+
+    #[test]
+    fn cookies_are_cleared_only_where_no_other_tenant_has_any() {
+        let left = |value, authority, domain| {
+            let value = HeaderValue::from_static(value);
+            let mut fields = HeaderMap::from_iter([(CLEAR_SITE_DATA, value)]);
+            confine_clearing(&mut fields, authority, domain);
+            Vec::from_iter(fields.values().map(|it| it.to_str().unwrap())).join(", ")
+        };
+        let both = r#""cookies", "storage""#;
+        for (authority, domain, expected) in [
+            ("shop.acme.apps.example.com:443", "apps.example.com", r#""storage""#),
+            ("WWW.Example.com.", "apps.example.com", r#""storage""#),
+            ("shop.co.uk", "hosting.co.uk", both),
+            ("shop.acme.github.io", "github.io", both),
+            ("shop.acme.localhost:3000", "localhost", both),
+        ] {
+            assert_eq!(left(both, authority, domain), expected, "{authority}");
+        }
+        assert_eq!(left(r#""*""#, "a--b.example.com", "example.com"), OF_ONE_ORIGIN.join(", "));
     }
 
     #[test]

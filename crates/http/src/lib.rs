@@ -6,6 +6,7 @@
 pub mod cookies;
 pub mod headers;
 pub mod parse;
+pub mod redirects;
 pub mod reply;
 pub mod stores;
 pub mod trailers;

@@ -149,6 +149,8 @@ pub enum NetworkFailure {
     /// With these two, the server has not got all of the request.
     RequestTimeout,
     RequestCut,
+    /// The server answered with a redirect to a name that only the guest may choose.
+    RedirectProhibited,
 }
 
 impl NetworkFailure {

@@ -393,6 +393,9 @@ fn from_network(failure: NetworkFailure) -> ErrorCode {
         NetworkFailure::ClosedAtOnce => ErrorCode::ConnectionTerminated,
         NetworkFailure::RequestTimeout => ErrorCode::ConnectionWriteTimeout,
         NetworkFailure::RequestCut => ErrorCode::HttpProtocolError,
+        NetworkFailure::RedirectProhibited => {
+            ErrorCode::InternalError(Some(format!("the server redirects to *{SERVICE_DOMAIN}")))
+        }
         NetworkFailure::ResponseCoded => ErrorCode::HttpResponseTransferCoding(None),
         NetworkFailure::ResponseHeadTooLarge => {
             ErrorCode::HttpResponseHeaderSectionSize(Some(HEADER_BYTES_MAX as u32))

@@ -49,6 +49,20 @@ fn a_guest_and_its_replay_set_only_their_own_cookies_at_each_address() {
 }
 
 #[test]
+fn a_guest_clears_cookies_only_at_a_domain_of_its_own() {
+    let cluster = cluster();
+    cluster.deploy("probe", PROBE, "");
+    cluster.cli(&["domain", "add", "probe", "shop.test"]).ok();
+    let both = r#""cookies", "storage""#;
+    for (host, left) in [("probe.default.*", r#""storage""#), ("shop.test", both)] {
+        let answer =
+            ask(&cluster, host, "/headers").post(format!("clear-site-data: {both}")).send();
+        assert_eq!(answer.header("clear-site-data"), Some(left));
+    }
+    wait_until("its line", || cluster.cli(&["logs", "probe"]).ok().contains("Clear-Site-Data"));
+}
+
+#[test]
 fn files_set_no_shared_cookie_whether_they_are_whole_or_stream() {
     let cluster = cluster();
     fs::create_dir(cluster.path("dist")).unwrap();

@@ -18,9 +18,9 @@ use tokio::time::Instant as Deadline;
 use torpor_cell::now;
 use torpor_core::event::{Event, Port};
 use torpor_fair::{Budget, Limit, Permit};
-use torpor_http::headers;
 use torpor_http::reply::REASON;
 use torpor_http::trailers::{self, Trailers};
+use torpor_http::{headers, redirects};
 use torpor_model::call::{Request, Response};
 use torpor_model::grants::{Host, Origin};
 use torpor_model::host_call::socket::SocketCall;
@@ -330,6 +330,9 @@ fn split(response: http::Response<Incoming>) -> Failed<(Response, Incoming)> {
     }
     if !body.is_end_stream() && headers::has_other_coding(&head.headers) {
         return Err(NetworkFailure::ResponseCoded.into());
+    }
+    if redirects::leads_inside(head.status, &head.headers) {
+        return Err(NetworkFailure::RedirectProhibited.into());
     }
     let (status, mut headers) = (head.status.into(), headers::flatten(&head.headers));
     let _forged = trailers::detach(&mut headers);

@@ -70,6 +70,22 @@ fn a_server_that_misbehaves_gives_the_guest_an_error() {
 }
 
 #[test]
+fn no_guest_sees_a_servers_redirect_to_an_inner_name() {
+    let origin = Origin::start("http");
+    let cluster = granting(&[&origin]);
+    for (service, _) in GUESTS {
+        let redirected_to = |target: &str| {
+            let answer =
+                format!("HTTP/1.1 307 Go\r\nlocation: {target}\r\ncontent-length: 0\r\n\r\n");
+            result(&cluster, service, &format!("fetch {}/raw\n{answer}", origin.url))
+        };
+        assert!(redirected_to("/elsewhere").starts_with("307\n"));
+        let refused = redirected_to("http://stores.self.torpor.internal/default/entries");
+        assert!(refused.starts_with("error") && refused.contains("redirects to"), "{refused}");
+    }
+}
+
+#[test]
 fn https_needs_a_certificate_that_the_node_trusts() {
     let (trusted, unknown) = (Origin::start("https"), Origin::start("https"));
     let mut cluster = granting(&[&trusted, &unknown]);

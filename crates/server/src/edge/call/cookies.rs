@@ -1,8 +1,10 @@
 //! The check of all cookies that leave for a client: a guest's, a replay's or a route's, in a head or in trailers.
 
 use http::HeaderMap;
+use http::request::Parts;
 use torpor_core::event::Event;
 use torpor_http::trailers::Trailers;
+use torpor_http::{cookies, headers};
 use torpor_model::activation::ActivationId;
 use torpor_model::call::{CallIds, Reply};
 use torpor_model::logs::{CallOutput, Output, Stream, TraceId};
@@ -29,8 +31,15 @@ impl Author {
         Some(Author { service: service.clone()?, generation, ids: begun.ids, trace_id })
     }
 
-    pub fn confine_answer(&self, answer: &mut Answer, domain: &str, inputs: &Inputs) {
+    pub fn confine_answer(&self, head: &Parts, answer: &mut Answer, domain: &str, inputs: &Inputs) {
         self.confine(answer.headers_mut(), domain, inputs);
+        let authority = headers::authority(head).unwrap_or_default();
+        if cookies::confine_clearing(answer.headers_mut(), authority, domain) {
+            let line = format!(
+                "took cookies out of Clear-Site-Data, as it would clear those of all tenants under {domain}: expire each with Set-Cookie"
+            );
+            self.remark(line, inputs);
+        }
         if let Some(Trailers(mut trailers)) = answer.extensions_mut().remove() {
             self.confine(&mut trailers, domain, inputs);
             if !trailers.is_empty() {
@@ -41,7 +50,7 @@ impl Author {
 
     /// Drops the cookies that would reach other tenants. The log's line quotes none, as the entry cannot mask secrets.
     pub fn confine(&self, fields: &mut HeaderMap, domain: &str, inputs: &Inputs) {
-        if torpor_http::cookies::confine(fields, &self.service.tenant, domain) {
+        if cookies::confine(fields, &self.service.tenant, domain) {
             let line = format!(
                 "dropped a cookie: its Domain must be a plain name that covers no other tenant's address under {domain}"
             );

@@ -97,7 +97,7 @@ impl Edge for CallEdge {
             Some(stream) => Box::pin(self.begin_download((head, opened), reply, stream)).await,
         };
         if let Some(author) = author {
-            author.confine_answer(&mut answer, &self.domain, &self.inputs);
+            author.confine_answer(head, &mut answer, &self.domain, &self.inputs);
         }
         if let Some(wish) = wish {
             answer = Box::pin(self.holding.grant(wish, answer, (head, slot))).await;
