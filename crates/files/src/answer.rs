@@ -6,11 +6,13 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use percent_encoding::percent_decode_str;
+use torpor_model::Problem;
 use torpor_model::call::{HeadersBuilder, Response};
-use torpor_model::files::{FileOrder, pattern, validate_path};
+use torpor_model::files::{Asker, FileOrder, spelling, validate_path};
 
 use crate::conditions::{Asked, accepts, evaluate};
 use crate::pages::Lookup;
+use crate::rules::{head_too_large, local};
 use crate::site::{Host, Lacking, Site};
 use crate::table::Entry;
 
@@ -20,7 +22,7 @@ const CONTENT_TYPE: &str = "content-type";
 const REVALIDATE: &str = "no-cache";
 const METHODS: (&str, &str) = ("allow", "GET, HEAD, OPTIONS");
 /// The best first, each with the ending of its files.
-const CODINGS: [(&str, &str); 2] = [("br", ".br"), ("gzip", ".gz")];
+pub(crate) const CODINGS: [(&str, &str); 2] = [("br", ".br"), ("gzip", ".gz")];
 const USUAL_FIELDS: usize = 8;
 const USUAL_TEXT_BYTES: usize = 256;
 
@@ -36,61 +38,128 @@ pub(crate) struct Answer {
     pub body: Option<(Found, Range<u64>)>,
 }
 
+/// What a request gets, before its headers.
+enum Verdict {
+    File(Found),
+    /// A file that answers for many paths, with its status.
+    StandIn(Found, u16),
+    /// A file is there, at the path's plain spelling.
+    Misspelled,
+    Moved(u16, String),
+    Plain(u16, &'static str),
+    /// The same, unless the route's component can take the request.
+    Unserved(u16, &'static str),
+}
+
+const NO_FILE: Verdict = Verdict::Unserved(404, "There is no such file.\n");
+
 impl<H: Host> Site<'_, H> {
     /// None leaves the request to the route's component.
-    pub async fn answer(&mut self) -> Result<Option<Answer>, Lacking> {
-        let FileOrder { request, files, has_component, prefix_bytes, .. } = self.order;
-        match request.method.as_str() {
-            "GET" | "HEAD" => {}
-            "OPTIONS" => return Ok(Some(self.plain(204, &[METHODS], ""))),
-            _ => return Ok(Some(self.plain(405, &[METHODS], "Files can only be read.\n"))),
-        }
-        let (asked, query) = split_query(&request.target);
-        let rewritten = match self.redirect_for(asked, query) {
-            Some((200, to)) => Some(to),
-            Some((status, to)) => return Ok(Some(self.plain(status, &[("location", &to)], ""))),
-            None => None,
+    pub async fn answer(&mut self) -> Result<Option<Answer>, Problem> {
+        let (asked, query) = split_query(&self.order.request.target);
+        let answer = match self.order.request.method.as_str() {
+            "GET" | "HEAD" => match self.judge(asked, query).await? {
+                Verdict::Unserved(..) if self.order.asker == Asker::ClientOfBoth => {
+                    return Ok(None);
+                }
+                Verdict::Plain(status, text) | Verdict::Unserved(status, text) => {
+                    self.plain(status, &[], text)?
+                }
+                Verdict::Moved(status, to) => self.plain(status, &[("location", &to)], "")?,
+                Verdict::Misspelled => {
+                    let (prefix, path) = asked.split_at(self.order.prefix_bytes);
+                    let to = local([prefix, &spelling::plain(path), query].concat());
+                    self.plain(307, &[("location", &to)], "")?
+                }
+                Verdict::File(found) => self.present(found, 200).await?,
+                Verdict::StandIn(found, status) => self.present(found, status).await?,
+            },
+            "OPTIONS" => self.plain(204, &[METHODS], "")?,
+            _ => self.plain(405, &[METHODS], "Files can only be read.\n")?,
+        };
+        answer.response.headers.fit_a_head().then_some(Some(answer)).ok_or_else(head_too_large)
+    }
+
+    /// A file has one spelling, so that a component which guards it may compare the path as text.
+    async fn judge(&mut self, asked: &str, query: &str) -> Result<Verdict, Problem> {
+        let FileOrder { files, asker, prefix_bytes, .. } = self.order;
+        let is_disguised =
+            || *asker == Asker::Component && spelling::is_disguised(&asked[*prefix_bytes..]);
+        let is_components =
+            || *asker == Asker::ClientOfBoth && files.pages.guarded_among(&[asked]).is_some();
+        Ok(match self.resolve(asked, query).await? {
+            // Its client may follow a redirect by itself.
+            Verdict::Misspelled if is_disguised() => {
+                Verdict::Plain(400, "This path has an escape that it does not need.\n")
+            }
+            Verdict::Misspelled => Verdict::Misspelled,
+            Verdict::StandIn(..) if is_disguised() => Verdict::Misspelled,
+            _ if !spelling::is_plain(asked) && is_components() => NO_FILE,
+            verdict => verdict,
+        })
+    }
+
+    async fn resolve(&mut self, asked: &str, query: &str) -> Result<Verdict, Problem> {
+        let FileOrder { request, files, asker, prefix_bytes, .. } = self.order;
+        let rewrite = match self.redirect_for(asked, query)? {
+            Some((rule, to)) if rule.status != 200 => return Ok(Verdict::Moved(rule.status, to)),
+            rewrite => rewrite,
         };
         let (prefix, target) =
-            (&asked[..*prefix_bytes], rewritten.as_deref().map_or(asked, |it| split_query(it).0));
-        let unless_component =
-            |site: &Self, status, text| (!has_component).then(|| site.plain(status, &[], text));
+            (&asked[..*prefix_bytes], rewrite.as_ref().map_or(asked, |it| split_query(&it.1).0));
         let Some((path, is_folder)) = target.strip_prefix(prefix).and_then(decode) else {
-            return Ok(unless_component(self, 400, "No file can have this path.\n"));
+            return Ok(Verdict::Unserved(400, "No file can have this path.\n"));
         };
         if self.belongs_elsewhere(asked) {
-            return Ok(Some(self.plain(
-                400,
-                &[],
-                "This path, spelled otherwise, has another route.\n",
-            )));
+            return Ok(Verdict::Plain(400, "This path, spelled otherwise, has another route.\n"));
         }
-        let mut lookup = self.look_for(&path, is_folder).await?;
-        if let (Lookup::Elsewhere(own), Some(_)) = (&lookup, &rewritten) {
-            lookup = self
-                .look_for(own.trim_end_matches('/'), own.is_empty() || own.ends_with('/'))
-                .await?;
+        let url_of = |path: &str| format!("{prefix}/{}", spelling::of_file(path));
+        let Some(Lookup { file, elsewhere }) = self.look_for(&path, is_folder).await? else {
+            // Beside a component that may have any path, the fallback is only for a browser's address bar.
+            let is_for_fallback = *asker != Asker::ClientOfBoth
+                || !files.pages.component_first.is_empty()
+                || request.header("sec-fetch-mode") == Some(b"navigate");
+            let folder = [&*path, if is_folder { "/" } else { "" }].concat();
+            return Ok(match is_for_fallback {
+                true => self
+                    .fallback_for(&folder)
+                    .await?
+                    .map_or(NO_FILE, |file| self.stand_in(file, files.fallback_status, url_of)),
+                false => NO_FILE,
+            });
+        };
+        if rewrite.as_ref().is_some_and(|(rule, to)| rule.to == *to) {
+            return Ok(self.stand_in(file, 200, url_of));
         }
-        match lookup {
-            Lookup::File(found) => return self.present(found, 200).await.map(Some),
-            Lookup::Elsewhere(own) => {
-                let (status, to) = match files.pages.html_handling {
-                    None => (301, format!("{asked}/{query}")),
-                    Some(_) => (307, format!("{prefix}/{}{query}", pattern::escaped(&own))),
-                };
-                return Ok(Some(self.plain(status, &[("location", &to)], "")));
+        if !spelling::is_plain(&asked[*prefix_bytes..]) {
+            return Ok(Verdict::Misspelled);
+        }
+        let is_in_place = elsewhere.is_none() || rewrite.is_some();
+        Ok(match self.guarded_path(&file, url_of) {
+            Some(guarded) if files.pages.guarded_among(&[asked]).is_none() => match asker {
+                Asker::Component => Verdict::Plain(404, "Ask for this file at its guarded path.\n"),
+                Asker::Client | Asker::ClientOfBoth => Verdict::Moved(307, guarded + query),
+            },
+            Some(guarded) if !is_in_place && guarded != asked => {
+                Verdict::Moved(307, guarded + query)
             }
-            Lookup::Nothing => {}
+            None if let Some(own) = elsewhere.filter(|_| !is_in_place) => {
+                match files.pages.html_handling {
+                    None => Verdict::Moved(301, format!("{asked}/{query}")),
+                    Some(_) => Verdict::Moved(307, url_of(&own) + query),
+                }
+            }
+            _ => Verdict::File(file),
+        })
+    }
+
+    /// It has no redirect to its own path. So if it is guarded, the component decides.
+    fn stand_in(&self, file: Found, status: u16, url_of: impl Fn(&str) -> String) -> Verdict {
+        match self.order.asker == Asker::ClientOfBoth && self.guarded_path(&file, url_of).is_some()
+        {
+            true => NO_FILE,
+            false => Verdict::StandIn(file, status),
         }
-        // Beside a component that may have any path, the fallback is only for a browser's address bar.
-        let is_for_fallback = !has_component
-            || !files.pages.component_first.is_empty()
-            || request.header("sec-fetch-mode") == Some(b"navigate");
-        let folder = [&*path, if is_folder { "/" } else { "" }].concat();
-        if is_for_fallback && let Some(found) = self.fallback_for(&folder).await? {
-            return self.present(found, files.fallback_status).await.map(Some);
-        }
-        Ok(unless_component(self, 404, "There is no such file.\n"))
     }
 
     /// Whether a route with a longer prefix would take the path, if there were no escapes.
@@ -120,7 +189,7 @@ impl<H: Host> Site<'_, H> {
         Ok((found, None))
     }
 
-    async fn present(&mut self, found: Found, status: u16) -> Result<Answer, Lacking> {
+    async fn present(&mut self, found: Found, status: u16) -> Result<Answer, Problem> {
         let (request, files) = (&self.order.request, &*self.order.files);
         let content_type = type_of(&found.path);
         let (found, coding) = self.negotiate(found).await?;
@@ -132,15 +201,15 @@ impl<H: Host> Site<'_, H> {
             Asked::Part(range) => (206, range),
             Asked::NotModified => (304, 0..0),
             Asked::PreconditionFailed => {
-                return Ok(self.plain(412, &[], "The file has changed.\n"));
+                return self.plain(412, &[], "The file has changed.\n");
             }
             Asked::Unsatisfiable => {
                 let size = ("content-range", &*format!("bytes */{size}"));
-                return Ok(self.plain(416, &[size], "The file has no such range.\n"));
+                return self.plain(416, &[size], "The file has no such range.\n");
             }
         };
         let mut headers =
-            self.common_headers(status != 404, (status != 304).then_some(&content_type));
+            self.common_headers(status != 404, (status != 304).then_some(&content_type))?;
         let mut push = |name, value: &str| headers.push(name, value.as_bytes());
         if status != 404 {
             push("etag", &etag);
@@ -162,31 +231,40 @@ impl<H: Host> Site<'_, H> {
     }
 
     /// The route's headers, and the defaults that they leave. Its type and caching are only for its files.
-    fn common_headers(&self, is_file: bool, content_type: Option<&str>) -> HeadersBuilder {
+    fn common_headers(
+        &self,
+        is_file: bool,
+        content_type: Option<&str>,
+    ) -> Result<HeadersBuilder, Problem> {
         let mut headers = HeadersBuilder::with_capacity(USUAL_FIELDS, USUAL_TEXT_BYTES);
-        let mut own = self.ruled_headers(split_query(&self.order.request.target).0);
-        own.retain(|(name, _)| is_file || ![CACHE_CONTROL, CONTENT_TYPE].contains(name));
+        let mut own = self.ruled_headers(split_query(&self.order.request.target).0)?;
+        own.retain(|name, _| is_file || ![CACHE_CONTROL, CONTENT_TYPE].contains(name));
         let defaults = [(CACHE_CONTROL, REVALIDATE), ("x-content-type-options", "nosniff")];
         for (name, value) in content_type.map(|it| (CONTENT_TYPE, it)).into_iter().chain(defaults) {
-            if own.iter().all(|it| it.0 != name) {
+            if !own.contains_key(name) {
                 headers.push(name, value.as_bytes());
             }
         }
         for (name, value) in own {
             value.into_iter().for_each(|it| headers.push(name, it.as_bytes()));
         }
-        headers
+        Ok(headers)
     }
 
     /// An answer with no file in it.
-    fn plain(&self, status: u16, more: &[(&str, &str)], text: &'static str) -> Answer {
+    fn plain(
+        &self,
+        status: u16,
+        more: &[(&str, &str)],
+        text: &'static str,
+    ) -> Result<Answer, Problem> {
         let content_type = (!text.is_empty()).then_some("text/plain; charset=utf-8");
-        let mut headers = self.common_headers(false, content_type);
+        let mut headers = self.common_headers(false, content_type)?;
         more.iter().for_each(|(name, value)| headers.push(name, value.as_bytes()));
-        Answer {
+        Ok(Answer {
             response: Response { status, headers: headers.build(), body: text.into() },
             body: None,
-        }
+        })
     }
 }
 

@@ -12,6 +12,7 @@ mod conditions;
 mod listing;
 mod pages;
 mod plan;
+mod rules;
 mod serve;
 mod site;
 mod table;

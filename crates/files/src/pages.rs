@@ -1,29 +1,32 @@
 //! Which file a path stands for, by the route's [`Pages`](torpor_model::files::Pages).
 
-use torpor_model::files::{Files, HtmlHandling, pattern};
+use torpor_model::files::{Files, HtmlHandling};
 
-use crate::answer::Found;
+use crate::answer::{CODINGS, Found};
 use crate::site::{Host, Lacking, Site};
 
 const HTML: &str = ".html";
 
-pub(crate) enum Lookup {
-    File(Found),
-    /// Its page is served at this path of the route.
-    Elsewhere(String),
-    Nothing,
+pub(crate) struct Lookup {
+    pub file: Found,
+    /// The path of the route at which its page is served, if that is another.
+    pub elsewhere: Option<String>,
 }
 
 impl<H: Host> Site<'_, H> {
     /// `path` is within the route, and `is_folder` says that it ended in a slash.
-    pub async fn look_for(&mut self, path: &str, is_folder: bool) -> Result<Lookup, Lacking> {
+    pub async fn look_for(
+        &mut self,
+        path: &str,
+        is_folder: bool,
+    ) -> Result<Option<Lookup>, Lacking> {
         let handling = self.order.files.pages.html_handling;
         let is_exact = matches!(handling, None | Some(HtmlHandling::None)) || !path.ends_with(HTML);
         if is_exact
             && !(is_folder || path.is_empty())
             && let Some(found) = self.find(path.into()).await?
         {
-            return Ok(Lookup::File(found));
+            return Ok(Some(Lookup { file: found, elsewhere: None }));
         }
         let asked = [path, if is_folder && !path.is_empty() { "/" } else { "" }].concat();
         let page = match handling {
@@ -31,14 +34,11 @@ impl<H: Host> Site<'_, H> {
             Some(handling) => self.page(&asked, handling).await?,
             None => self.index_of(path).await?.map(|found| (found, with_slash(path))),
         };
-        let Some((found, own)) = page else { return Ok(Lookup::Nothing) };
+        let Some((found, own)) = page else { return Ok(None) };
         if own == asked {
             // Without the slash, the page's relative links would lead out of its folder.
-            return Ok(if path.is_empty() && !is_folder {
-                Lookup::Elsewhere(own)
-            } else {
-                Lookup::File(found)
-            });
+            let elsewhere = (path.is_empty() && !is_folder).then_some(own);
+            return Ok(Some(Lookup { file: found, elsewhere }));
         }
         // Two pages may want one path. The other stays at the name of its file.
         let winner = match handling {
@@ -46,7 +46,7 @@ impl<H: Host> Site<'_, H> {
             _ => None,
         };
         let is_displaced = winner.is_some_and(|(it, _)| it.path != found.path);
-        Ok(if is_displaced { Lookup::File(found) } else { Lookup::Elsewhere(own) })
+        Ok(Some(Lookup { file: found, elsewhere: (!is_displaced).then_some(own) }))
     }
 
     /// The page that any of its paths names, and the one path at which it is served.
@@ -64,12 +64,8 @@ impl<H: Host> Site<'_, H> {
                 true => self.index_of(stem).await?,
                 false => self.find([stem, HTML].concat()).await?,
             };
-            let has_slash = match handling {
-                HtmlHandling::AutoTrailingSlash => is_index,
-                other => other == HtmlHandling::ForceTrailingSlash,
-            };
             if let Some(found) = found {
-                return Ok(Some((found, if has_slash { with_slash(stem) } else { stem.into() })));
+                return Ok(Some((found, page_path(stem, is_index, handling))));
             }
         }
         Ok(None)
@@ -92,43 +88,35 @@ impl<H: Host> Site<'_, H> {
         Ok(None)
     }
 
-    /// The status and the target of the first redirect that matches.
-    pub fn redirect_for(&self, path: &str, query: &str) -> Option<(u16, String)> {
-        self.order.files.pages.redirects.iter().find_map(|rule| {
-            let mut to = pattern::matches(&rule.from, "", path)?.fill(&rule.to);
-            // Two slashes would name a host of the client's choice.
-            while to.starts_with("//") {
-                to.remove(0);
-            }
-            if !to.contains('?') && rule.status != 200 {
-                to.insert_str(to.find('#').unwrap_or(to.len()), query);
-            }
-            Some((rule.status, to))
-        })
+    /// The only path at which the file may be served, if `component_first` names its page or its own path.
+    pub fn guarded_path(&self, file: &Found, url_of: impl Fn(&str) -> String) -> Option<String> {
+        let Files { pages, index, precompressed, .. } = &*self.order.files;
+        if pages.component_first.is_empty() {
+            return None;
+        }
+        let original = CODINGS.iter().find_map(|(_, ending)| file.path.strip_suffix(ending));
+        let guarded_path_of = |path: &str| {
+            let (folder, name) = path.rsplit_once('/').unwrap_or(("", path));
+            let page = match pages.html_handling {
+                Some(HtmlHandling::None) => None,
+                None => (name == index).then(|| with_slash(folder)),
+                Some(handling) if name == index => Some(page_path(folder, true, handling)),
+                Some(handling) => path.strip_suffix(HTML).map(|it| page_path(it, false, handling)),
+            };
+            let urls = Vec::from_iter(page.as_deref().into_iter().chain([path]).map(&url_of));
+            pages.guarded_among(&Vec::from_iter(urls.iter().map(String::as_str))).map(str::to_owned)
+        };
+        guarded_path_of(&file.path)
+            .or_else(|| guarded_path_of(original.filter(|_| *precompressed)?))
     }
+}
 
-    /// The route's own headers, as the rules that match have changed them. None stands for one that they remove.
-    pub fn ruled_headers(&self, path: &str) -> Vec<(&str, Option<String>)> {
-        let (files, authority) = (&*self.order.files, &self.order.request.authority);
-        let mut ruled: Vec<(&str, Option<String>)> = Vec::new();
-        for rule in &files.pages.header_rules {
-            let Some(captures) = pattern::matches(&rule.path, authority, path) else { continue };
-            let set = rule.set.iter().map(|(name, value)| (name, Some(captures.fill(value))));
-            for (name, value) in rule.remove.iter().map(|name| (name, None)).chain(set) {
-                match (ruled.iter_mut().find(|it| it.0 == name), value) {
-                    (Some((_, Some(earlier))), Some(value)) => earlier.extend([", ", &value]),
-                    (Some((_, earlier)), value) => *earlier = value,
-                    (None, value) => ruled.push((name, value)),
-                }
-            }
-        }
-        for (name, value) in &files.headers {
-            if ruled.iter().all(|it| it.0 != name) {
-                ruled.push((name, Some(value.clone())));
-            }
-        }
-        ruled
-    }
+fn page_path(stem: &str, is_index: bool, handling: HtmlHandling) -> String {
+    let has_slash = match handling {
+        HtmlHandling::AutoTrailingSlash => is_index,
+        other => other == HtmlHandling::ForceTrailingSlash,
+    };
+    if has_slash { with_slash(stem) } else { stem.into() }
 }
 
 fn with_slash(folder: &str) -> String {

@@ -35,7 +35,7 @@ pub async fn serve(order: &FileOrder, host: &mut impl Host) -> Ending {
             site.respond(answer).await.map_or_else(Ending::Failed, Ending::Answered)
         }
         Ok(None) => Ending::NoFile,
-        Err(lacking) => Ending::Failed(lacking.into()),
+        Err(problem) => Ending::Failed(problem),
     }
 }
 

@@ -9,7 +9,7 @@ use std::task::{Context, Poll, Waker};
 use bytes::Bytes;
 use torpor_model::activation::{ActivationId, Ending};
 use torpor_model::call::{Request, Response};
-use torpor_model::files::{FileOrder, Files, part_name};
+use torpor_model::files::{Asker, FileOrder, Files, part_name};
 use torpor_model::stream::{Duplex, Frame, Streams, Writer};
 use torpor_model::{Code, Digest, Generation, Instant, MachineTime, ServiceId};
 
@@ -90,7 +90,7 @@ impl Site {
             prefix_bytes: "/site".len(),
             other_prefixes: Vec::new(),
             files: settings.into(),
-            has_component: false,
+            asker: Asker::Client,
             refuse_by: MachineTime::NEVER,
             response_bytes_max: 1 << 20,
             request: Request { streams: Streams::Response, ..Request::default() },
@@ -179,7 +179,7 @@ fn no_spelling_gets_past_another_routes_prefix() {
     site.order.other_prefixes = ["/", "/site/b/", "/site/%C3%BC"].map(String::from).into();
     let statuses =
         ["/%62/x", "/%62", "/%c3%bc/x", "/ü/x", "/%62x"].map(|it| site.get(it, &[]).status);
-    assert_eq!(statuses, [400, 400, 400, 400, 200]);
+    assert_eq!(statuses, [400, 400, 400, 400, 307]);
 }
 
 #[test]

@@ -21,7 +21,7 @@ pub fn attach(headers: &mut Headers, trailers: &Headers) -> Result<(), Problem> 
     }
     let lines = Vec::from_iter(trailers.iter().map(|(name, it)| [name.as_bytes(), it].join(&b':')));
     *headers = headers.iter().chain(lines.iter().map(|it| (header::TRAILER, &it[..]))).collect();
-    if headers.len() <= HEADERS_MAX && headers.text_bytes() <= HEADER_BYTES_MAX {
+    if headers.fit_a_head() {
         return Ok(());
     }
     let limit = Size(HEADER_BYTES_MAX as u64);

@@ -5,6 +5,7 @@
 
 mod pages;
 pub mod pattern;
+pub mod spelling;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -81,13 +82,23 @@ pub struct FileOrder {
     /// Those of the other routes that an escape could hide the target from, as prefixes match letter by letter.
     pub other_prefixes: Vec<String>,
     pub files: Arc<Files>,
-    /// A component takes what the files do not have.
-    pub has_component: bool,
+    pub asker: Asker,
     /// A call that still waits for its first bytes by then is refused.
     pub refuse_by: MachineTime,
     pub response_bytes_max: usize,
     /// It has no body.
     pub request: Request,
+}
+
+/// Who wants a file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Asker {
+    /// The files are all that its route has.
+    Client,
+    /// The route's component takes what the files do not have.
+    ClientOfBoth,
+    /// The revision's own component, which may be passing its client's path on.
+    Component,
 }
 
 /// The name under which a part is stored. Its bytes may be those of a component, but what is hashed here never is.

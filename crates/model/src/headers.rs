@@ -11,6 +11,7 @@ use serde::ser::SerializeSeq;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::call::header::PREFIX;
+use crate::limits::{HEADER_BYTES_MAX, HEADERS_MAX};
 
 const LENGTH_BYTES: usize = size_of::<u32>();
 const FRAMING_BYTES: usize = 2 * LENGTH_BYTES;
@@ -47,6 +48,11 @@ impl Headers {
     /// Of all names and values.
     pub fn text_bytes(&self) -> usize {
         self.fields().len() - self.len() * FRAMING_BYTES
+    }
+
+    /// Whether they are within the limits of a response's head.
+    pub fn fit_a_head(&self) -> bool {
+        self.len() <= HEADERS_MAX && self.text_bytes() <= HEADER_BYTES_MAX
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (&str, &[u8])> + Clone {

@@ -3,7 +3,8 @@ use torpor_model::Route;
 
 use super::*;
 
-const PATHS: [&str; 8] = [
+const PATHS: [&str; 9] = [
+    "a.css.gz",
     "index.html",
     "file.html",
     "folder/index.html",
@@ -91,7 +92,8 @@ fn rules_add_join_and_remove_headers_in_their_order() {
     ]}));
     let names = ["cache-control", "x-a", "x-b", "x-content-type-options"];
     for (path, expected) in [
-        ("/%61.css", ["immutable", "a", "1, 2", ""]),
+        ("/a.css", ["immutable", "a", "1, 2", ""]),
+        ("/a.%63ss", ["no-cache", "a", "1, 2", ""]),
         ("/file.html", ["private", "route", "1", "nosniff"]),
         ("/none", ["no-cache", "route", "1", "nosniff"]),
     ] {
@@ -108,10 +110,79 @@ fn a_component_gets_what_has_no_file_but_for_a_browsers_fallback() {
         ["/x/y", "/folder/x/y"].map(|it| outcome(&mut site, it)),
         ["404 404.html", "404 folder/404.html"]
     );
-    site.order.has_component = true;
+    site.order.asker = Asker::ClientOfBoth;
     assert_eq!(
         ["/a.css", "/x", "/x//y", "/x%2Fy"].map(|it| outcome(&mut site, it)),
         ["a.css", "component", "component", "component"]
     );
     assert_eq!(site.get("/x", &[("sec-fetch-mode", "navigate")]).body, "404.html");
+}
+
+#[test]
+fn no_rule_grows_a_head_past_its_limit() {
+    let (many, path) = (":a".repeat(600), format!("/{}", "a".repeat(60_000)));
+    let names = Value::from_iter((0..2000).map(|it| (format!("x{it}"), "")));
+    for rules in [
+        json!({"redirects": [{"from": "/site/:a", "to": format!("/{many}"), "status": 301}]}),
+        json!({"header_rules": [{"path": "/site/:a", "set": {"x": many}}]}),
+        json!({"header_rules": vec![json!({"path": "/site/:a", "set": {"x": ":a"}}); 2]}),
+        json!({"header_rules": [{"path": "/*", "set": names}]}),
+    ] {
+        assert_eq!(site(rules).ask("GET", &path, &[]).err(), Some(Code::ResponseTooLarge));
+    }
+}
+
+#[test]
+fn a_file_has_one_spelling() {
+    let mut site = site(json!({"component_first": ["/site/folder/*"], "fallback": "index.html"}));
+    site.order.asker = Asker::ClientOfBoth;
+    assert!(!site.order.files.pages.is_component_first("/site/%66older/404.html"));
+    let paths = ["/%61.css?q", "/%66older/404.html", "/%66older/none"];
+    let expected = ["307 /site/a.css?q", "307 /site/folder/404.html", "component"];
+    assert_eq!(paths.map(|it| outcome(&mut site, it)), expected);
+    site.order.asker = Asker::Component;
+    assert_eq!(paths.map(|it| site.get(it, &[]).status), [400, 400, 307]);
+}
+
+#[test]
+fn a_guarded_file_is_served_only_at_a_guarded_path() {
+    let rewrite = json!([{"from": "/site/en/*", "to": "/site/:splat", "status": 200}]);
+    for (pattern, handling, other, guarded, file) in [
+        ("/file.html", "auto-trailing-slash", "/file", "/file.html", "file.html"),
+        ("/file", "auto-trailing-slash", "/en/file.html", "/file", "file.html"),
+        ("/folder/*", "drop-trailing-slash", "/folder", "/folder/index.html", "folder/index.html"),
+        ("/folder/*", "none", "/en/folder/404.html", "/folder/404.html", "folder/404.html"),
+        ("/a.css", "none", "/a.css.gz", "/a.css", "a.css"),
+    ] {
+        let mut site = site(json!({"component_first": [format!("/site{pattern}")],
+            "html_handling": handling, "redirects": rewrite, "precompressed": true}));
+        site.order.asker = Asker::ClientOfBoth;
+        assert_eq!(outcome(&mut site, other), format!("307 /site{guarded}"));
+        site.order.asker = Asker::Component;
+        assert_eq!(site.get(other, &[]).status, 404, "{other}");
+        assert_eq!(outcome(&mut site, guarded), file);
+    }
+}
+
+#[test]
+fn the_component_decides_on_a_guarded_fallback_but_not_on_a_page_that_is_taken_out() {
+    let mut site =
+        site(json!({"component_first": ["/site/*", "!/site/file", "!/site/app/*", "!/site/x"],
+        "html_handling": "auto-trailing-slash", "fallback": "index.html",
+        "redirects": [{"from": "/site/app/*", "to": "/site/both.html", "status": 200}]}));
+    let paths = ["/file", "/app/x", "/x"];
+    site.order.asker = Asker::ClientOfBoth;
+    assert_eq!(paths.map(|it| outcome(&mut site, it)), ["file.html", "component", "component"]);
+    site.order.asker = Asker::Component;
+    assert_eq!(paths.map(|it| outcome(&mut site, it)), ["file.html", "both.html", "index.html"]);
+}
+
+#[test]
+fn only_a_component_names_the_host_for_rules() {
+    let mut site =
+        site(json!({"header_rules": [{"path": "https://a.test/*", "set": {"x-a": "1"}}]}));
+    for (asker, expected) in [(Asker::Client, ""), (Asker::Component, "1")] {
+        site.order.asker = asker;
+        assert_eq!(header(&site.get("/a.css", &[("asked-host", "A.test:80")]), "x-a"), expected);
+    }
 }

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::{pattern, validate_header};
+use super::pattern::{self, Address};
+use super::{spelling, validate_header};
 use crate::text::{Invalid, quote};
 
 const REDIRECT_STATUSES: [u16; 6] = [200, 301, 302, 303, 307, 308];
@@ -56,16 +57,24 @@ pub struct HeaderRule {
 }
 
 impl Pages {
-    /// `path` has no query.
+    /// `path` has no query. The files see each other spelling than the plain one, so that they can redirect it.
     pub fn is_component_first(&self, path: &str) -> bool {
-        let any = |is_negative: bool| {
-            let patterns =
-                self.component_first.iter().filter(|it| it.starts_with('!') == is_negative);
+        self.guarded_among(&[path]).is_some() && spelling::is_plain(path)
+    }
+
+    /// Of the paths of one file, the first that is the component's. None is if a pattern takes any of them out again.
+    pub fn guarded_among<'a>(&self, paths: &[&'a str]) -> Option<&'a str> {
+        if self.component_first.is_empty() {
+            return None;
+        }
+        let is_named = |path: &str, is_negative: bool| {
+            let (address, patterns) = (Address::new("", path), self.component_first.iter());
             patterns
-                .into_iter()
-                .any(|it| pattern::matches(it.trim_start_matches('!'), "", path).is_some())
+                .filter(|it| it.starts_with('!') == is_negative)
+                .any(|it| address.matches(it.trim_start_matches('!')).is_some())
         };
-        any(false) && !any(true)
+        let guarded = paths.iter().find(|path| is_named(path, false))?;
+        (!paths.iter().any(|path| is_named(path, true))).then_some(guarded)
     }
 
     pub(super) fn validate(&self) -> Result<(), Invalid> {

@@ -82,10 +82,14 @@ async fn write(mut writer: impl AsyncWrite + Unpin, queue: Arc<Queue>) -> io::Re
             let (start, body) = wire::encode_apart(&envelope);
             drop(envelope);
             let length = start.len() + body.len();
-            assert!(length <= ENVELOPE_BYTES_MAX);
-            writer.write_u32_le(length as u32).await?;
-            writer.write_all(&start).await?;
-            writer.write_all(&body).await?;
+            if length <= ENVELOPE_BYTES_MAX {
+                writer.write_u32_le(length as u32).await?;
+                writer.write_all(&start).await?;
+                writer.write_all(&body).await?;
+            } else {
+                tracing::error!(event = "EnvelopeTooLarge", length, "dropped an envelope");
+                writer.write_u32_le(GAP).await?;
+            }
             queue.release(bytes);
         }
         for (signal, is_due) in [(GAP, overflowed), (PING, pings), (PONG, pongs), (CLOSE, closes)] {

@@ -32,3 +32,37 @@ fn files_answer_first_and_the_component_gets_the_rest_as_one_call() {
     }
     wait_until("the usage", || tenant(&cluster, "/usage/calls") == 3 * 5 + 1);
 }
+
+#[test]
+fn a_rule_that_repeats_a_long_path_fails_only_its_call() {
+    let cluster = Cluster::start(3);
+    write(&cluster, "_redirects", format!("/go/:a /{}", ":a".repeat(600)).as_bytes());
+    write(&cluster, "index.html", b"Home");
+    manifest(&cluster, "");
+    cluster.change(&["deploy"]);
+    for node in cluster.nodes() {
+        let long = cluster.call(node, "site", &format!("/go/{}", "a".repeat(60_000)));
+        long.key(&format!("k{node}")).send().problem(502, "response_too_large");
+        assert_eq!(cluster.call(node, "site", "/").send().text(), "Home");
+    }
+}
+
+#[test]
+fn no_other_path_or_spelling_gives_a_file_that_the_component_guards() {
+    let cluster = Cluster::start(1);
+    write(&cluster, "_redirects", b"/en/* /:splat 200");
+    ["report.html", "status/401"].iter().for_each(|path| write(&cluster, path, b"private"));
+    let guarded = "component_first = ['/report.html', '/status/*']";
+    manifest(&cluster, &format!("source = {:?}\n{guarded}", repo(PROBE)));
+    cluster.change(&["deploy"]);
+    let get = |path| cluster.call(0, "site", path).send();
+    assert_eq!(get("/status/401").status, 401);
+    for (other, guarded) in [
+        ("/report", "/report.html"),
+        ("/en/status/401", "/status/401"),
+        ("/%73tatus/401", "/status/401"),
+    ] {
+        assert_eq!(get(other).header("location"), Some(guarded));
+    }
+    assert_eq!(get("/status/202?%40").status, 202);
+}

@@ -6,10 +6,10 @@ use std::sync::Arc;
 
 use torpor_fair::Tally;
 use torpor_model::activation::{ActivationId, HostId};
+use torpor_model::call::Kind;
 use torpor_model::call::Request;
-use torpor_model::call::{Kind, first_route};
 use torpor_model::channel::socket_call;
-use torpor_model::files::{FileOrder, Files};
+use torpor_model::files::{Asker, FileOrder, Files};
 use torpor_model::overload::Overload;
 use torpor_model::stream::Streams;
 use torpor_model::{Digest, Name, ServiceId};
@@ -48,12 +48,18 @@ impl FileCalls {
 impl PinnedCall {
     /// If its route has files: its prefix and its settings.
     pub(super) fn files(&self) -> Option<(&str, &Arc<Files>)> {
-        let revision = Some(self.revision())
-            .filter(|it| it.routes.iter().any(|route| route.files.is_some()))?;
         let call = &self.accepted.call;
-        let route = first_route(call, revision)?;
+        let route = self.revision().files_for(&call.request.target)?;
         let is_here = route.component == self.component || matches!(call.kind, Kind::OwnFile(_));
         Some((&route.prefix, route.files.as_ref().filter(|_| is_here)?))
+    }
+
+    fn asker(&self) -> Asker {
+        match (&self.accepted.call.kind, self.component_behind_files()) {
+            (Kind::OwnFile(_), _) => Asker::Component,
+            (_, Some(_)) => Asker::ClientOfBoth,
+            (_, None) => Asker::Client,
+        }
     }
 
     /// The one that gets the call if its files do not have the path.
@@ -113,7 +119,7 @@ impl Cells {
             prefix_bytes: prefix.trim_end_matches('/').len(),
             other_prefixes: others.cloned().collect(),
             files: files.clone(),
-            has_component: pinned.component_behind_files().is_some(),
+            asker: pinned.asker(),
             refuse_by: io.on_machine(accepted.deadline.refuse_by()),
             response_bytes_max: pinned.response_bytes_max(),
             request: Request { body: Default::default(), ..accepted.call.request.clone() },
