@@ -157,22 +157,38 @@ impl Build {
             };
             ensure!(status.success(), "the build failed at `{command}` ({status}): {advice}");
         }
-        let bundle = match &self.worker {
-            Some(file) => Worker::read(file)?.bundle()?,
+        let worker = self.worker.as_deref().map(Worker::read).transpose()?;
+        let bundle = match &worker {
+            Some(worker) => worker.bundle()?,
             None => self.main.clone().map(|main| Bundle { main, ..Bundle::default() }),
         };
         if let Some(bundle) = bundle {
             bundle.write(&self.workdir, self.program("node", secrets)).await?;
         }
         let Some(source) = &self.source else { return Ok(()) };
-        let (component, log) = match (&self.script, &self.python) {
+        let (mut component, log) = match (&self.script, &self.python) {
             (Some(script), _) => self.componentize(script).await?,
             (_, Some(target)) => self.import(target, source, secrets).await?,
             (None, None) => return Ok(()),
         };
         log.lines().for_each(output::progress);
+        component.extend(worker.map(|it| it.mark()).transpose()?.unwrap_or_default());
         std::fs::write(source, component)
             .with_context(|| format!("cannot write {}", source.display()))
+    }
+
+    /// A Worker's component holds its bindings and its triggers, so those must be the ones that are deployed with it.
+    pub fn check(&self, code: &[u8]) -> anyhow::Result<()> {
+        let (Some(file), Some(source)) = (&self.worker, &self.source) else { return Ok(()) };
+        let mark = Worker::read(file)?.mark()?;
+        ensure!(
+            code.windows(mark.len()).rev().any(|it| it == mark),
+            "{} was built with other settings than {} has now, or by an older release: build it again, \
+             as by `torpor deploy --build`",
+            source.display(),
+            file.display()
+        );
+        Ok(())
     }
 
     fn program(&self, name: &str, secrets: &[String]) -> tokio::process::Command {

@@ -1,15 +1,22 @@
-// Bundles a service's code with esbuild, for `torpor build`. Its one argument is the JSON of `Bundle` in bundle.rs.
+// Bundles a service's code with esbuild, for `torpor build`. Its one argument is a file with the JSON of `Bundle` in bundle.rs.
 
 import { execFileSync } from "node:child_process";
-import { existsSync, writeFileSync } from "node:fs";
+import { existsSync, readFileSync, writeFileSync } from "node:fs";
 import { createRequire, isBuiltin, SourceMap } from "node:module";
-import { dirname, relative, resolve } from "node:path";
+import { dirname, relative, resolve, sep } from "node:path";
 
 const ESBUILD = "esbuild@0.28.2";
 const LOADERS = { ".bin": "binary", ".html": "text", ".sql": "text", ".txt": "text" };
+/** They follow a Worker's own. */
+const USUAL_RULES = [
+  { type: "Text", globs: ["**/*.txt", "**/*.html", "**/*.sql"] },
+  { type: "Data", globs: ["**/*.bin"] },
+];
+/** Marks a question of the plugin's own. */
+const ASKED = { isAsked: true };
 
 /** @type {{ main: string, output: string, worker: any, esbuild: any }} */
-const { main, output, worker, esbuild: given } = JSON.parse(process.argv[2]);
+const { main, output, worker, esbuild: given } = JSON.parse(readFileSync(process.argv[2], "utf8"));
 
 /** The project's own if it has one. @returns {any} */
 function findEsbuild() {
@@ -25,24 +32,64 @@ function findEsbuild() {
   return createRequire(resolve(tools, "any.js"))("esbuild");
 }
 
-/** Imports run in their order, so the bindings are there before `main` runs. */
-const workerFiles = {
-  entry: `import "torpor-worker:bindings"; import { adapt } from "torpor:worker"; import * as main from ${JSON.stringify(resolve(main))};
-    export default adapt(Reflect.get(main, "default"), ${JSON.stringify(worker)});`,
-  bindings: `${worker?.has_node ? 'import "node:process";' : ""} import { bind } from "torpor:worker"; bind(${JSON.stringify(worker)});`,
+/**
+ * Imports run in their order, so the bindings are there before `main` runs.
+ * @type {(listens: boolean) => Record<string, string>}
+ */
+function workerFiles(listens) {
+  const settings = JSON.stringify({ ...worker, rules: undefined, listens });
+  return {
+    entry: `import "torpor-worker:bindings"; import { adapt } from "torpor:worker"; import * as main from ${JSON.stringify(resolve(main))};
+    export default adapt(Reflect.get(main, "default"), ${settings});`,
+    bindings: `${worker.has_node ? 'import "node:process";' : ""} import { bind } from "torpor:worker"; bind(${settings});`,
+  };
+}
+
+/** What only a Worker has: its entry, and its rules. */
+const workerPlugin = {
+  name: "worker",
+  /** @param {any} build */
+  async setup(build) {
+    const { metafile } = await build.esbuild.build({ entryPoints: [resolve(main)], write: false, format: "esm", metafile: true, logLevel: "error" });
+    const files = workerFiles(!Object.values(metafile.outputs).some((it) => it.exports.includes("default")));
+    build.onResolve({ filter: /^torpor-worker:/ }, (/** @type {any} */ { path }) => ({ path: path.split(":")[1], namespace: "torpor-worker" }));
+    build.onLoad({ filter: /./, namespace: "torpor-worker" }, (/** @type {any} */ { path }) => ({ contents: files[path], resolveDir: "." }));
+
+    // As in wrangler, a glob is for an import as it is written, and its stars match anything.
+    for (const { type, globs } of [...worker.rules, ...USUAL_RULES].filter((it) => it.globs.length && !/^(CommonJS|ESModule)$/.test(it.type))) {
+      const patterns = globs.map((/** @type {string} */ it) => it.replace(/[$()+.?[\\\]^{|}]/g, "\\$&").replace(/\*+/g, ".*"));
+      build.onResolve({ filter: new RegExp(`^(${patterns.join("|")})$`) }, async (/** @type {any} */ { path, kind, resolveDir, pluginData }) => {
+        if (pluginData === ASKED) {
+          return undefined;
+        }
+        const found = type === "CompiledWasm" ? { path, errors: [] } : await build.resolve(path.split("?")[0], { kind, resolveDir, pluginData: ASKED });
+        return found.errors.length ? { errors: found.errors } : { path: relative(".", found.path), namespace: type };
+      });
+    }
+    build.onLoad({ filter: /./, namespace: "Text" }, (/** @type {any} */ { path }) => ({ contents: readFileSync(path), loader: "text" }));
+    build.onLoad({ filter: /./, namespace: "Data" }, (/** @type {any} */ { path }) => ({
+      contents: `export default Uint8Array.fromBase64("${readFileSync(path, "base64")}").buffer;`,
+    }));
+  },
 };
+
+const isInPackage = (/** @type {string} */ path) => relative(".", path).split(sep).includes("node_modules");
 
 const plugin = {
   name: "torpor",
   /** @param {any} build */
   setup(build) {
-    build.onResolve({ filter: /^torpor-worker:/ }, (/** @type {any} */ { path }) => ({ path: path.split(":")[1], namespace: "torpor-worker" }));
-    build.onLoad({ filter: /./, namespace: "torpor-worker" }, (/** @type {any} */ { path }) => ({ contents: Reflect.get(workerFiles, path), resolveDir: "." }));
-
     // Each of the engine's modules is imported at the top, however the code asks for it. Else each call would load it anew.
-    build.onResolve({ filter: /^[\w:/-]+$/ }, (/** @type {any} */ { path, kind, namespace }) => {
-      if (!isBuiltin(path) && !/^(node|cloudflare|torpor):/.test(path)) {
+    build.onResolve({ filter: /^[\w:/-]+$/ }, async (/** @type {any} */ { path, kind, namespace, resolveDir, pluginData }) => {
+      if ((!isBuiltin(path) && !/^(node|cloudflare|torpor):/.test(path)) || pluginData === ASKED || (namespace === "file" && Object.hasOwn(given.alias ?? {}, path))) {
         return undefined;
+      }
+      // The project's tsconfig.json may give such a name to a file of its own.
+      if (namespace === "file" && !path.includes(":") && !isInPackage(resolveDir)) {
+        const own = await build.resolve(path, { kind, resolveDir, pluginData: ASKED });
+        if (own.namespace === "file" && !own.external && !isInPackage(own.path)) {
+          return { path: own.path };
+        }
       }
       const name = path.includes(":") ? path : `node:${path}`;
       const isAtTop = kind === "import-statement" || !(isBuiltin(path) || /^cloudflare:(node|sockets|workers)$/.test(path));
@@ -51,8 +98,8 @@ const plugin = {
     build.onLoad({ filter: /./, namespace: "engine-require-call" }, (/** @type {any} */ { path }) => ({ contents: `import all from "${path}"; module.exports = all;` }));
     build.onLoad({ filter: /./, namespace: "engine-dynamic-import" }, (/** @type {any} */ { path }) => ({ contents: `export * from "${path}"; export { default } from "${path}";` }));
 
-    build.onResolve({ filter: /\.wasm(\?module)?$/ }, (/** @type {any} */ { path }) => ({ path, namespace: "wasm" }));
-    build.onLoad({ filter: /./, namespace: "wasm" }, (/** @type {any} */ { path }) => ({
+    build.onResolve({ filter: /\.wasm(\?module)?$/ }, (/** @type {any} */ { path }) => ({ path, namespace: "CompiledWasm" }));
+    build.onLoad({ filter: /./, namespace: "CompiledWasm" }, (/** @type {any} */ { path }) => ({
       contents: `throw new Error(${JSON.stringify(`Torpor does not have WebAssembly in JavaScript, for ${path}`)}); export default null;`,
     }));
   },
@@ -95,10 +142,10 @@ try {
     sourcemap: "external",
     sourcesContent: false,
     logLevel: "warning",
-    plugins: [plugin],
+    plugins: worker ? [workerPlugin, plugin] : [plugin],
     ...given,
     define: { "process.env.NODE_ENV": '"production"', "import.meta.url": '"file:///app.js"', ...given.define },
-    loader: { ...LOADERS, ...given.loader },
+    loader: LOADERS,
   });
   const [map, code] = [".map", ".js"].map((ending) => outputFiles.find((/** @type {any} */ it) => it.path.endsWith(ending)).text);
   const table = JSON.stringify(lineTable(code, new SourceMap(JSON.parse(map))));

@@ -10,11 +10,12 @@ use serde_json::{Map, Value};
 use crate::output;
 use crate::worker::Bindings;
 
-/// Within the project, as are the next two.
+/// Within the project, as are the next four.
 const FOLDER: &str = ".build";
 pub const SCRIPT: &str = ".build/app.js";
 pub const COMPONENT: &str = ".build/app.wasm";
 const PROGRAM: &str = ".build/bundle.mjs";
+const ORDER: &str = ".build/bundle.json";
 
 #[derive(Debug, Default, PartialEq, Serialize)]
 pub struct Bundle {
@@ -40,16 +41,16 @@ impl Bundle {
             "{shown} does not exist: if a framework makes it, run that build first"
         );
         output::progress(format_args!("Bundling {shown}"));
-        let folder = project.join(FOLDER);
+        let (folder, mut order) = (project.join(FOLDER), serde_json::to_value(self)?);
+        order["output"] = SCRIPT.into();
         let prepare = || {
             fs::create_dir_all(&folder)?;
             fs::write(folder.join(".gitignore"), "*\n")?;
+            fs::write(project.join(ORDER), order.to_string())?;
             fs::write(project.join(PROGRAM), include_str!("bundle.mjs"))
         };
         prepare().with_context(|| format!("cannot write to {}", folder.display()))?;
-        let mut order = serde_json::to_value(self)?;
-        order["output"] = SCRIPT.into();
-        let status = node.args([PROGRAM, &order.to_string()]).status().await;
+        let status = node.args([PROGRAM, ORDER]).status().await;
         let status = status.context("cannot start node: install Node 20 or later")?;
         ensure!(status.success(), "{shown} cannot be bundled: the output above says why");
         Ok(())

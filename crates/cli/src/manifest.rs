@@ -17,6 +17,7 @@ use crate::bundle;
 use crate::exit::Exit;
 use crate::input::{MANIFEST_NAME, read_at_most};
 use crate::site::Folder;
+use crate::worker::stores::Namespace;
 use crate::worker::{Worker, config};
 
 const BYTES_MAX: usize = 1 << 20;
@@ -37,6 +38,8 @@ pub struct Manifest {
     pub streaming: Option<bool>,
     pub websockets: Option<bool>,
     pub jobs: Option<JobSettings>,
+    /// A Worker's. They get their stores at the deploy.
+    pub namespaces: Vec<Namespace>,
 }
 
 #[derive(Debug, PartialEq)]
@@ -135,7 +138,7 @@ impl Manifest {
             return Manifest::of(written, &text, folder).with_context(in_own);
         };
         let worker = Worker::read(&file)?;
-        written.name = Some(written.name.map_or_else(|| worker.name(), Ok)?);
+        written.name = Some(worker.name(written.name)?);
         written.source = Some(Spanned::new(0..0, bundle::COMPONENT.into()));
         written.build = Some(written.build.unwrap_or_default().with_worker(&worker, &file)?);
         let mut manifest = Manifest::of(written, &text, folder).with_context(in_own)?;
@@ -195,6 +198,7 @@ impl Manifest {
             streaming,
             websockets,
             jobs,
+            namespaces: Vec::new(),
         })
     }
 }

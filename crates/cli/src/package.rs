@@ -8,7 +8,7 @@ use anyhow::{Context, ensure};
 use bytes::Bytes;
 use torpor_model::api::{Acknowledgment, Change, ChangeBody};
 use torpor_model::limits::{CHANGE_BYTES_MAX, COMPONENT_BYTES_MAX};
-use torpor_model::{Digest, Generation, Name, Route, ServiceId, Size};
+use torpor_model::{Digest, Generation, Name, Release, Route, ServiceId, Size};
 
 use crate::client::Client;
 use crate::exit::{Exit, Stop};
@@ -16,6 +16,7 @@ use crate::input::read_at_most;
 use crate::manifest::{Manifest, Source};
 use crate::oci::Reference;
 use crate::site::{Site, Stored, rules};
+use crate::worker::stores::{self, Namespace};
 use crate::{bare, output, worker};
 
 pub struct Package {
@@ -28,6 +29,7 @@ pub struct Package {
     pub sites: BTreeMap<usize, Site>,
     /// Also those files that the service has already.
     pub uploads_all: bool,
+    namespaces: Vec<Namespace>,
 }
 
 impl Package {
@@ -69,6 +71,10 @@ impl Package {
             };
             routes.push(Route { prefix, component, files });
         }
+        for (_, code) in package.components.values() {
+            manifest.builds.iter().try_for_each(|it| it.check(code))?;
+        }
+        package.namespaces = manifest.namespaces;
         package.change = ChangeBody {
             routes: Some(routes),
             limits: Some(manifest.limits),
@@ -87,8 +93,8 @@ impl Package {
     }
 
     fn named(name: Name) -> Package {
-        let (change, components, sites, uploads_all) = Default::default();
-        Package { name, change, components, sites, uploads_all }
+        let (change, components, sites, uploads_all, namespaces) = Default::default();
+        Package { name, change, components, sites, uploads_all, namespaces }
     }
 
     fn add_file(&mut self, path: &Path) -> anyhow::Result<Digest> {
@@ -109,7 +115,9 @@ impl Package {
 
     /// The cluster checks the same, but only after the uploads.
     fn validate(&self) -> anyhow::Result<()> {
-        Change::try_from(self.change.clone())?;
+        let mut change = self.change.clone();
+        stores::assign(&self.namespaces, &[], &mut change)?;
+        Change::try_from(change)?;
         let (bytes, max) = (serde_json::to_vec(&self.change)?.len(), Size(CHANGE_BYTES_MAX as u64));
         ensure!(bytes <= CHANGE_BYTES_MAX, "the settings take {bytes} bytes, but may take {max}");
         Ok(())
@@ -121,6 +129,11 @@ impl Package {
         service: &ServiceId,
         if_generation: Option<Generation>,
     ) -> anyhow::Result<Acknowledgment> {
+        if !self.namespaces.is_empty() {
+            let live = client.live(service, if_generation).await?.map(|it| it.1);
+            let revisions = Vec::from_iter(live.iter().flat_map(Release::revisions));
+            stores::assign(&self.namespaces, &revisions, &mut self.change)?;
+        }
         for (digest, (path, code)) in &self.components {
             output::progress(format_args!("Uploading {path} ({} KiB)", code.len().div_ceil(1024)));
             warn_of(path, code);

@@ -158,6 +158,30 @@ fn a_warm_up_leaves_no_timer_behind() {
 }
 
 #[test]
+fn a_warm_up_leaves_no_store_of_async_local_storage_behind() {
+    let source = "import { AsyncLocalStorage } from 'node:async_hooks';
+        const user = new AsyncLocalStorage(); user.enterWith('nobody');
+        export default { fetch() { console.log(user.getStore()); user.enterWith('demo'); return new Response() } }";
+    let built = build(source, json!([{"path": "/a"}, {"path": "/b"}])).unwrap();
+    assert_eq!(built.log, "nobody\nnobody\n");
+}
+
+/// A node finds a secret only where it is whole.
+#[test]
+fn an_error_quotes_a_value_whole_or_not_at_all() {
+    let source = "import assert from 'node:assert'; export default { fetch() {} };
+        const secret = 'swordfish-'.repeat(60);
+        for (const fail of [
+            () => Buffer.alloc(secret), () => Buffer.alloc(1).fill('a', secret), () => null[secret],
+            () => JSON.parse(secret), () => assert.equal(secret, 1), () => assert.notDeepEqual(secret + secret, secret + secret),
+            () => new RegExp(`(${secret}`), () => BigInt(secret), () => new URL(secret), () => Object.freeze({})[secret] = 1,
+            () => new Headers({ a: `${secret}\\0` }), () => Buffer.from('a', secret), () => atob(secret),
+        ]) try { fail(); console.log('no error', fail) } catch (error) { console.log(error.message.replaceAll(secret, '')) }";
+    let log = build(source, json!([])).unwrap().log;
+    assert!(!log.contains("sword") && !log.contains("no error"), "{log}");
+}
+
+#[test]
 fn a_build_notes_the_settings_that_its_code_has_looked_for() {
     let names = |names: &[&str]| {
         Some(PrepareWhen::OneIsSet(names.iter().map(|it| it.to_string()).collect()))
@@ -203,9 +227,10 @@ fn top_level_code_gets_true_values_and_a_warning_if_it_keeps_them() {
     };
     let passing = "console.log(new Date().getFullYear(), performance.now(), Math.random() * 9 | 0)";
     let [first, second] = [NOW_MS, NOW_MS + 1].map(|it| loaded(it, passing));
-    assert!(first.log.starts_with("2031 0 ") && first.log.lines().count() == 1, "{}", first.log);
+    let start = format!("2031 {NOW_MS} ");
+    assert!(first.log.starts_with(&start) && first.log.lines().count() == 1, "{}", first.log);
     assert!(first.log != second.log && first.component == second.component);
-    for value in ["Math.random()", "Date.now()", "new Date().getFullYear()"] {
+    for value in ["Math.random()", "Date.now()", "new Date().getFullYear()", "performance.now()"] {
         let log = loaded(NOW_MS, &format!("export const kept = {value}")).log;
         assert!(log.starts_with("warning: app.js:2: top-level code keeps"), "{value}: {log}");
     }

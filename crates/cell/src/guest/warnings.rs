@@ -5,8 +5,11 @@ use memchr::memmem;
 use super::javascript::has_engine;
 
 /// A text from each version of Torpor's own engine whose wrong answers a later one has mended.
-const OLD_ENGINES: [&str; 2] =
-    ["export { open } from 'torpor:web'", "export { open } from 'torpor:web@2'"];
+const OLD_ENGINES: [&str; 3] = [
+    "export { open } from 'torpor:web'",
+    "export { open } from 'torpor:web@2'",
+    "export { open } from 'torpor:web@3'",
+];
 
 /// What its uploader should know about a component that runs, but may give wrong answers.
 pub fn upload_warnings(component: &[u8]) -> Vec<&'static str> {

@@ -1,45 +1,36 @@
-//! A Worker's `wrangler.jsonc`, `.json` or `.toml`, or what stands for one. A key that would change what the Worker does, and that we lack, is an error.
+//! A Worker's `wrangler.jsonc`, `.json` or `.toml`, or what stands for one.
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, anyhow, ensure};
-use serde::Deserialize;
+use anyhow::{Context, ensure};
+use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use torpor_model::files::HtmlHandling;
-use torpor_model::text_file;
 
-use super::output;
-use crate::input::read_at_most;
+use super::compatibility::Compatibility;
+use super::document::{Document, Ordered};
+use super::{keys, output};
 
 /// In the order in which they count.
 pub const NAMES: [&str; 3] = ["wrangler.json", "wrangler.jsonc", "wrangler.toml"];
 /// A framework's build writes this, to name the configuration that it has made.
 const REDIRECT: &str = ".wrangler/deploy/config.json";
-const BYTES_MAX: usize = 1 << 20;
-
-/// They concern an account, an address, a named environment, or wrangler's own work.
-const IGNORED: &str = "$schema account_id base_dir compatibility_date compliance_region configPath \
-    definedEnvironments dev env find_additional_modules keep_names keep_vars legacy_env limits logpush migrations \
-    minify no_bundle observability placement preserve_file_names preview_urls previews python_modules route routes \
-    secrets send_metrics targetEnvironment topLevelName upload_source_maps userConfigPath workers_dev";
-/// What to use in place of some that we lack.
-const ADVICE: [(&str, &str); 5] = [
-    ("d1_databases", "D1: use PostgreSQL, or KV"),
-    ("durable_objects", "Durable Objects"),
-    ("hyperdrive", "Hyperdrive: put the database's URL into a secret"),
-    ("r2_buckets", "R2: use an S3 client"),
-    ("site", "Workers Sites: use `assets`"),
-];
+/// With it, wrangler deploys one of the file's named environments.
+const ENVIRONMENT_VARIABLE: &str = "CLOUDFLARE_ENV";
 
 #[derive(Default, Deserialize)]
 #[serde(default)]
 pub struct Config {
     pub name: Option<String>,
     pub main: Option<PathBuf>,
-    pub compatibility_flags: Vec<String>,
+    #[serde(skip)]
+    pub compatibility: Compatibility,
+    workers_dev: Option<bool>,
     pub assets: Option<Assets>,
-    pub vars: BTreeMap<String, Value>,
+    /// Each as JSON.
+    #[serde(skip)]
+    pub vars: BTreeMap<String, Ordered>,
     pub kv_namespaces: Vec<Namespace>,
     pub services: Vec<Service>,
     pub triggers: Triggers,
@@ -51,8 +42,13 @@ pub struct Config {
     pub tsconfig: Option<PathBuf>,
     pub jsx_factory: Option<String>,
     pub jsx_fragment: Option<String>,
-    #[serde(flatten)]
-    others: BTreeMap<String, Value>,
+}
+
+/// Read apart from the rest, to keep the order of their keys.
+#[derive(Deserialize)]
+struct Variables {
+    #[serde(default)]
+    vars: BTreeMap<String, Ordered>,
 }
 
 #[derive(Deserialize)]
@@ -67,7 +63,7 @@ pub struct Assets {
     pub run_worker_first: Option<WorkerFirst>,
 }
 
-#[derive(Default, Deserialize, PartialEq)]
+#[derive(Clone, Copy, Debug, Default, Deserialize, PartialEq, Serialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum NotFound {
     #[default]
@@ -94,7 +90,6 @@ pub struct Namespace {
 pub struct Service {
     pub binding: String,
     pub service: String,
-    pub entrypoint: Option<String>,
 }
 
 #[derive(Default, Deserialize)]
@@ -121,7 +116,6 @@ pub struct Queues {
 pub struct Producer {
     pub binding: String,
     pub queue: String,
-    pub delivery_delay: Option<u32>,
 }
 
 #[derive(Deserialize)]
@@ -130,14 +124,26 @@ pub struct Consumer {
     pub max_retries: Option<u32>,
     pub max_concurrency: Option<u32>,
     pub retry_delay: Option<u64>,
-    pub dead_letter_queue: Option<String>,
+    #[serde(rename = "type")]
+    kind: Option<String>,
 }
 
-#[derive(Deserialize)]
+#[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
 pub struct Rule {
     #[serde(rename = "type")]
-    pub kind: String,
-    pub globs: Vec<String>,
+    kind: ModuleKind,
+    globs: Vec<String>,
+}
+
+#[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
+enum ModuleKind {
+    #[serde(rename = "CommonJS")]
+    CommonJs,
+    CompiledWasm,
+    Data,
+    #[serde(rename = "ESModule")]
+    EsModule,
+    Text,
 }
 
 /// Whether it is such a file, by its name, which may be as `wrangler.staging.toml` is.
@@ -170,7 +176,9 @@ impl Config {
         let is_usual = NAMES.iter().chain(&[REDIRECT]).any(|it| file.ends_with(it));
         let mut file = file.to_owned();
         if is_usual && redirect.is_file() {
-            let named = read_value(&redirect)?["configPath"].as_str().map(PathBuf::from);
+            let value = Document::read(&redirect)?.parse::<Value>();
+            let value = value.with_context(|| redirect.display().to_string())?;
+            let named = value["configPath"].as_str().map(PathBuf::from);
             let named =
                 named.with_context(|| format!("{} has no configPath", redirect.display()))?;
             // Its folder has two levels, which would show in every message.
@@ -183,74 +191,56 @@ impl Config {
             ensure!(made.is_file(), "{} has no build output: run `vite build`", file.display());
             file = made;
         }
-        let value = read_value(&file)?;
+        let document = Document::read(&file)?;
         let parse = || {
-            let value = if is_output { output::as_wrangler(value, &file)? } else { value };
-            let config: Config = serde_path_to_error::deserialize(value)?;
-            config.refuse_lacking().map(|()| config)
+            let value: Value = document.parse()?;
+            if let Ok(name) = std::env::var(ENVIRONMENT_VARIABLE) {
+                ensure!(
+                    value["env"].get(&name).is_none(),
+                    "{ENVIRONMENT_VARIABLE} names its environment {name:?}, but Torpor would deploy its top \
+                     level: give that environment a file of its own, and name it with -f"
+                );
+            }
+            let (value, vars) = match is_output {
+                true => (output::as_wrangler(value, &file)?, output::variables(&document)?),
+                false => (value, document.parse::<Variables>()?.vars),
+            };
+            let mut lacking = keys::lacking(&value)?;
+            let compatibility = serde_path_to_error::deserialize(&value)?;
+            let config = Config { compatibility, vars, ..serde_path_to_error::deserialize(value)? };
+            lacking.extend(config.lacking());
+            let list = lacking.join("\n  ");
+            ensure!(lacking.is_empty(), "Torpor does not have these, so take them out:\n  {list}");
+            Ok(config)
         };
         Ok((parse().with_context(|| file.display().to_string())?, file))
     }
 
-    fn refuse_lacking(&self) -> anyhow::Result<()> {
-        let is_lacking = |(key, value): &(&String, &Value)| {
-            !is_empty(value) && !IGNORED.split_whitespace().any(|it| it == *key)
-        };
-        let describe = |(key, _): (&String, _)| match ADVICE.iter().find(|it| it.0 == key) {
-            Some((_, advice)) => format!("\n  {key} ({advice})"),
-            None => format!("\n  {}", key.escape_debug()),
-        };
-        let entrypoints = self.services.iter().filter(|it| it.entrypoint.is_some());
-        let entrypoints =
-            entrypoints.map(|it| format!("\n  the entrypoint of the service {:?}", it.service));
-        let lacking = String::from_iter(
-            self.others
-                .iter()
-                .filter(is_lacking)
-                .map(describe)
-                .chain(entrypoints)
-                .chain(self.queues.lacking()),
-        );
-        ensure!(lacking.is_empty(), "Torpor does not have these, so take them out:{lacking}");
-        Ok(())
-    }
-}
-
-impl Queues {
-    /// A message is a job of the service that sends it.
+    /// The values that we lack, of keys that we have.
     fn lacking(&self) -> impl Iterator<Item = String> {
-        let of_producers =
-            self.producers.iter().filter_map(|Producer { queue, delivery_delay, .. }| {
-                let fault = match self.consumers.iter().any(|it| it.queue == *queue) {
-                    true => delivery_delay.filter(|it| *it > 0).map(|_| "a delivery_delay")?,
-                    false => "a consumer in another Worker",
-                };
-                Some((fault, queue))
-            });
-        let with_dead = self.consumers.iter().filter(|it| it.dead_letter_queue.is_some());
-        let all = of_producers.chain(with_dead.map(|it| ("a dead_letter_queue", &it.queue)));
-        all.map(|(fault, queue)| format!("\n  {fault}, for the queue {queue:?}"))
+        let Queues { producers, consumers } = &self.queues;
+        let private = (self.workers_dev == Some(false)).then(|| {
+            "workers_dev = false (every service has a public address, so a private Worker must check \
+             the header Torpor-Caller itself)"
+                .into()
+        });
+        // A message is a job of the service that sends it.
+        let foreign =
+            producers.iter().filter(|it| !consumers.iter().any(|own| own.queue == it.queue));
+        let pulled =
+            consumers.iter().filter(|it| it.kind.as_ref().is_some_and(|it| it != "worker"));
+        private
+            .into_iter()
+            .chain(
+                foreign.map(|it| {
+                    format!("a consumer in another Worker, for the queue {:?}", it.queue)
+                }),
+            )
+            .chain(
+                pulled.map(|it| {
+                    format!("a consumer that is no Worker, for the queue {:?}", it.queue)
+                }),
+            )
+            .chain(self.compatibility.lacking(!producers.is_empty()))
     }
-}
-
-/// Frameworks write every key that there is, such as `"durable_objects": {"bindings": []}`.
-fn is_empty(value: &Value) -> bool {
-    match value {
-        Value::Array(items) => items.is_empty(),
-        Value::Object(members) => members.values().all(is_empty),
-        other => matches!(other, Value::Null | Value::Bool(false)),
-    }
-}
-
-fn read_value(file: &Path) -> anyhow::Result<Value> {
-    let bytes = read_at_most(file, BYTES_MAX, "a Worker's configuration")?;
-    let parse = || {
-        let text = text_file::decode(&bytes)?.replace("\r\n", "\n");
-        match file.extension().is_some_and(|it| it.eq_ignore_ascii_case("toml")) {
-            true => Ok(toml::from_str(&text)?),
-            false => jsonc_parser::parse_to_serde_value(&text, &Default::default())
-                .map_err(|it| anyhow!("{it}")),
-        }
-    };
-    parse().with_context(|| file.display().to_string())
 }

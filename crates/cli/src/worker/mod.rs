@@ -1,21 +1,27 @@
 //! A Cloudflare Worker's folder, as a manifest sees it.
 
+mod compatibility;
 pub mod config;
+mod document;
+mod keys;
 mod output;
+pub mod stores;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use serde::Serialize;
 use serde_json::{Map, Value, json};
 use torpor_model::call::job::JobSettings;
 use torpor_model::files::{Files, HtmlHandling, Pages};
-use torpor_model::{Name, Schedule, Span};
+use torpor_model::{Digest, Name, Schedule, Span};
 
-use self::config::{Assets, Config, Consumer, NotFound, WorkerFirst};
+use self::config::{Assets, Config, Consumer, NotFound, Rule, WorkerFirst};
+use self::document::Ordered;
 use crate::bundle::{self, Bundle};
+use crate::input::MANIFEST_NAME;
 use crate::manifest::{Manifest, Source};
 use crate::site::Folder;
 
@@ -34,11 +40,15 @@ pub struct Worker {
 pub struct Bindings {
     has_node: bool,
     assets: Option<String>,
-    stores: BTreeMap<String, String>,
+    fallback: Option<NotFound>,
+    stores: BTreeMap<String, Value>,
     services: BTreeMap<String, Name>,
     queues: BTreeMap<String, String>,
+    consumes: bool,
     json: Vec<String>,
     crons: BTreeMap<String, String>,
+    /// Only the bundler reads these.
+    rules: Vec<Rule>,
 }
 
 impl Worker {
@@ -49,9 +59,25 @@ impl Worker {
         Ok(worker)
     }
 
-    pub fn name(&self) -> anyhow::Result<Name> {
-        let name = self.config.name.as_deref().context("it has no `name`");
-        name.and_then(service_name).with_context(|| self.file.display().to_string())
+    /// `own` is the manifest's. If that went first, another environment's file would replace the same service.
+    pub fn name(&self, own: Option<Name>) -> anyhow::Result<Name> {
+        let choose = || match (self.config.name.as_deref().map(service_name).transpose()?, own) {
+            (Some(name), Some(own)) if name != own => bail!(
+                "it names the service {name}, but {MANIFEST_NAME} names {own}: take `name` out of one of them"
+            ),
+            (name, own) => name.or(own).context("it has no `name`"),
+        };
+        choose().with_context(|| self.file.display().to_string())
+    }
+
+    /// A custom section, which tells a component that was built with these settings from any other.
+    pub fn mark(&self) -> anyhow::Result<Vec<u8>> {
+        const NAME: &[u8] = b"torpor:worker";
+        let Config { main, tsconfig, .. } = &self.config;
+        let settings = json!([main, tsconfig, self.bindings()?, self.options()]);
+        let content =
+            [&[NAME.len() as u8], NAME, &Digest::of(settings.to_string().as_bytes()).0].concat();
+        Ok([&[0, content.len() as u8][..], &content].concat())
     }
 
     /// Its own step of the build, for a shell.
@@ -73,18 +99,20 @@ impl Worker {
         let component = main.as_ref().map(|_| Source::Component(project.join(bundle::COMPONENT)));
         let files = assets.as_ref().and_then(|it| Some((self.path(it.directory.as_ref()?), it)));
         let files = files.map(|(path, assets)| {
-            Source::Files(Folder { path, publish_hidden: Vec::new() }, files_of(assets).into())
+            Source::Files(
+                Folder { path, publish_hidden: Vec::new() },
+                files_of(assets, self.own_fallback().is_some()).into(),
+            )
         });
         manifest.routes = component.into_iter().chain(files).map(|it| ("/".into(), it)).collect();
         ensure!(!manifest.routes.is_empty(), "it has neither `main` nor `assets.directory`");
-        for (name, value) in vars {
-            let text = value.as_str().map_or_else(|| value.to_string(), String::from);
+        for (name, Ordered(json)) in vars {
+            let text = serde_json::from_str(json).unwrap_or_else(|_| json.clone());
             manifest.variables.entry(name.clone()).or_insert(text);
         }
-        let (Bindings { stores, services, crons, .. }, granted) =
-            (self.bindings()?, &mut manifest.capabilities);
-        add_new(&mut granted.key_value_stores, stores.into_values());
-        add_new(&mut granted.allowed_services, services.into_values());
+        let Bindings { services, crons, .. } = self.bindings()?;
+        manifest.namespaces = stores::namespaces_of(&self.config.kv_namespaces);
+        add_new(&mut manifest.capabilities.allowed_services, services.into_values());
         for cron in crons.keys() {
             manifest.schedules.push(Schedule::new(cron.parse()?, SCHEDULED_PATH));
         }
@@ -95,46 +123,51 @@ impl Worker {
 
     /// None for one that has only files.
     pub fn bundle(&self) -> anyhow::Result<Option<Bundle>> {
-        let Config { main, alias, define, rules, tsconfig, jsx_factory, jsx_fragment, .. } =
-            &self.config;
+        let Config { main, tsconfig, .. } = &self.config;
         let Some(main) = main else { return Ok(None) };
         let whole = |path: &Path| std::path::absolute(self.path(path));
-        let mut loader = BTreeMap::new();
-        for (kind, glob) in
-            rules.iter().flat_map(|rule| rule.globs.iter().map(|it| (&*rule.kind, it)))
-        {
-            let ending = glob.rfind('.').map(|at| &glob[at..]);
-            let chosen = [("Text", "text"), ("Data", "binary")].into_iter().find(|it| it.0 == kind);
-            loader.extend(ending.zip(chosen.map(|it| it.1)));
+        let mut esbuild = self.options();
+        if let Some(tsconfig) = tsconfig {
+            esbuild.insert("tsconfig".into(), json!(whole(tsconfig)?));
         }
-        let tsconfig = tsconfig.as_deref().map(whole).transpose()?;
-        let options = [
-            ("alias", json!(alias)),
-            ("define", json!(define)),
-            ("loader", json!(loader)),
-            ("tsconfig", json!(tsconfig)),
-            ("jsxFactory", json!(jsx_factory)),
-            ("jsxFragment", json!(jsx_fragment)),
-        ];
-        let given = options.into_iter().filter(|it| !it.1.is_null());
-        let esbuild: Map<String, Value> = given.map(|(name, value)| (name.into(), value)).collect();
         Ok(Some(Bundle { main: whole(main)?, worker: Some(self.bindings()?), esbuild }))
     }
 
+    /// Those for esbuild that name no place on this machine.
+    fn options(&self) -> Map<String, Value> {
+        let Config { alias, define, jsx_factory, jsx_fragment, .. } = &self.config;
+        let options = [
+            ("alias", json!(alias)),
+            ("define", json!(define)),
+            ("jsxFactory", json!(jsx_factory)),
+            ("jsxFragment", json!(jsx_fragment)),
+        ];
+        options.into_iter().filter(|it| !it.1.is_null()).map(|it| (it.0.into(), it.1)).collect()
+    }
+
+    /// A route gives its fallback page to each navigation. If those are for the Worker, only its binding has that page.
+    fn own_fallback(&self) -> Option<NotFound> {
+        let Config { main, assets, compatibility, .. } = &self.config;
+        let Assets { not_found_handling, run_worker_first, .. } = assets.as_ref()?;
+        let is_routed = !worker_first(run_worker_first).is_empty();
+        let is_own = main.is_some() && !compatibility.prefers_files() && !is_routed;
+        Some(*not_found_handling).filter(|it| is_own && *it != NotFound::None)
+    }
+
     fn bindings(&self) -> anyhow::Result<Bindings> {
-        let Config { compatibility_flags, assets, vars, kv_namespaces, services, triggers, .. } =
+        let Config { compatibility, assets, vars, kv_namespaces, services, triggers, .. } =
             &self.config;
-        // A store is named after the first binding of its namespace.
-        let stores = kv_namespaces.iter().map(|own| {
-            let first = kv_namespaces.iter().find(|it| it.id.is_some() && it.id == own.id);
-            (own.binding.clone(), first.unwrap_or(own).binding.clone())
+        let namespaces = stores::namespaces_of(kv_namespaces);
+        let stores = namespaces.iter().flat_map(|stores::Namespace { id, bindings }| {
+            bindings.iter().map(move |it| (it.clone(), json!({"id": id, "first": bindings[0]})))
         });
         let services =
             services.iter().map(|it| Ok((it.binding.clone(), service_name(&it.service)?)));
         let crons = triggers.crons.iter().map(|it| Ok((cron_of(it)?, it.clone())));
         Ok(Bindings {
-            has_node: compatibility_flags.iter().any(|it| it.starts_with("nodejs_compat")),
+            has_node: compatibility.has_node(),
             assets: assets.as_ref().and_then(|it| it.binding.clone()),
+            fallback: self.own_fallback(),
             stores: stores.collect(),
             services: services.collect::<anyhow::Result<_>>()?,
             queues: BTreeMap::from_iter(
@@ -144,8 +177,14 @@ impl Worker {
                     .iter()
                     .map(|it| (it.binding.clone(), it.queue.clone())),
             ),
-            json: vars.iter().filter(|it| !it.1.is_string()).map(|it| it.0.clone()).collect(),
+            consumes: !self.config.queues.consumers.is_empty(),
+            json: vars
+                .iter()
+                .filter(|it| !it.1.0.starts_with('"'))
+                .map(|it| it.0.clone())
+                .collect(),
             crons: crons.collect::<anyhow::Result<_>>()?,
+            rules: self.config.rules.clone(),
         })
     }
 
@@ -178,7 +217,18 @@ fn jobs_of(consumers: &[Consumer]) -> Option<JobSettings> {
     Some(JobSettings { attempts: retries.saturating_add(1), concurrency, backoff, ..usual })
 }
 
-fn files_of(Assets { html_handling, not_found_handling, run_worker_first, .. }: &Assets) -> Files {
+fn worker_first(setting: &Option<WorkerFirst>) -> Vec<String> {
+    match setting {
+        Some(WorkerFirst::Always(true)) => vec!["/*".into()],
+        Some(WorkerFirst::For(patterns)) => patterns.clone(),
+        _ => Vec::new(),
+    }
+}
+
+fn files_of(assets: &Assets, has_own_fallback: bool) -> Files {
+    let Assets { html_handling, run_worker_first, .. } = assets;
+    let not_found_handling =
+        if has_own_fallback { &NotFound::None } else { &assets.not_found_handling };
     let (fallback, fallback_status) = match not_found_handling {
         NotFound::None => (None, 200),
         NotFound::SinglePageApplication => (Some("index.html".into()), 200),
@@ -187,11 +237,7 @@ fn files_of(Assets { html_handling, not_found_handling, run_worker_first, .. }: 
     let pages = Pages {
         html_handling: Some(html_handling.unwrap_or(HtmlHandling::AutoTrailingSlash)),
         nearest_fallback: *not_found_handling == NotFound::Page,
-        component_first: match run_worker_first {
-            Some(WorkerFirst::Always(true)) => vec!["/*".into()],
-            Some(WorkerFirst::For(patterns)) => patterns.clone(),
-            _ => Vec::new(),
-        },
+        component_first: worker_first(run_worker_first),
         ..Pages::default()
     };
     Files { fallback, fallback_status, pages, ..Files::default() }
@@ -220,120 +266,4 @@ fn cron_of(theirs: &str) -> anyhow::Result<String> {
 }
 
 #[cfg(test)]
-mod tests {
-    use std::fs;
-
-    use super::*;
-
-    fn read(files: &[(&str, &str)]) -> Result<Manifest, String> {
-        let folder = tempfile::tempdir().unwrap();
-        for (name, text) in files {
-            fs::create_dir_all(folder.path().join(name).parent().unwrap()).unwrap();
-            fs::write(folder.path().join(name), text).unwrap();
-        }
-        Manifest::read(folder.path()).map_err(|error| format!("{error:#}"))
-    }
-
-    #[test]
-    fn each_format_gives_the_same_and_a_manifest_goes_before_it() {
-        let jsonc = "\u{feff}{ // a\r\n\"name\": \"my_app\", \"main\": \"a.js\", \"vars\": {\"A\": \"1\", \"B\": [2],}, \
-            \"kv_namespaces\": [{\"binding\": \"X\", \"id\": \"1\"}, {\"binding\": \"Y\", \"id\": \"1\"}], }";
-        let toml = "name = 'my_app'\nmain = 'a.js'\nvars = { A = '1', B = [2] }\nkv_namespaces = [{ binding = 'X' }]";
-        for file in [("wrangler.jsonc", jsonc), ("wrangler.toml", toml)] {
-            let own =
-                ("torpor.toml", "variables.A = 'own'\ncapabilities.key_value_stores = ['default']");
-            let manifest = read(&[file, own]).unwrap();
-            assert_eq!(
-                json!([manifest.name, manifest.variables]),
-                json!(["my-app", {"A": "own", "B": "[2]"}])
-            );
-            assert_eq!(manifest.capabilities.key_value_stores, ["default", "X"]);
-            assert_eq!(read(&[file]).unwrap().variables["A"], "1");
-            let plain = read(&[file, ("torpor.toml", "name = 'b'\nsource = 'b.wasm'")]).unwrap();
-            assert!(plain.variables.is_empty());
-        }
-    }
-
-    #[test]
-    fn the_file_that_a_framework_has_made_counts() {
-        let manifest = read(&[
-            (
-                ".wrangler/deploy/config.json",
-                r#"{"configPath": "../../dist/server/wrangler.json"}"#,
-            ),
-            (
-                "dist/server/wrangler.json",
-                r#"{"name": "made", "assets": {"directory": "../client"}, "durable_objects": {"bindings": []}}"#,
-            ),
-        ]);
-        assert!(manifest.unwrap().routes[0].1.path().ends_with("dist/server/../client"));
-    }
-
-    #[test]
-    fn the_build_output_stands_for_a_configuration_that_is_a_program() {
-        let source = (output::SOURCE, "export default {}");
-        assert!(read(&[source]).unwrap_err().contains("run `vite build`"));
-        let with = |env: Value, triggers: Value| {
-            let manifest = json!({"type": "partial", "mainModule": "index.js", "modules": {}});
-            let config = json!({
-                "name": "made", "compatibilityDate": "2026-11-01", "workersDev": true, "manifest": manifest,
-                "assets": {"notFoundHandling": "404-page"}, "env": env, "triggers": triggers,
-            });
-            let file = output::CONFIG.replace("worker.config.json", "assets/a.txt");
-            let old = ("wrangler.json", r#"{"name": "old"}"#);
-            read(&[source, old, (&file, ""), (output::CONFIG, &config.to_string())])
-        };
-        let env = json!({
-            "A": {"type": "text", "value": "1"}, "B": {"type": "json", "value": {"someKey": 2}}, "C": {"type": "secret"},
-            "D": {"type": "kv"}, "E": {"type": "worker", "worker": "other"}, "F": {"type": "queue", "name": "mail"},
-        });
-        let triggers = json!([
-            {"type": "scheduled", "schedule": "0 * * * 1"}, {"type": "queue", "name": "mail", "maxRetries": 7},
-        ]);
-        let made = with(env, triggers).unwrap();
-        assert_eq!(
-            json!([made.name, made.variables, made.capabilities.allowed_services]),
-            json!(["made", {"A": "1", "B": r#"{"someKey":2}"#}, ["other"]])
-        );
-        assert_eq!(made.capabilities.key_value_stores, ["D"]);
-        assert_eq!((made.schedules.len(), made.jobs.unwrap().attempts), (1, 8));
-        assert!(made.routes[1].1.path().ends_with("workers/default/assets"));
-
-        let env = json!({"DB": {"type": "d1"}, "AI": {"type": "ai"}});
-        let error = with(env, json!([{"type": "email"}])).unwrap_err();
-        for lacking in ["d1_databases (D1", "the binding AI (ai)", "the trigger email"] {
-            assert!(error.contains(lacking), "{error}");
-        }
-    }
-
-    #[test]
-    fn whatever_is_lacking_or_wrong_is_named() {
-        for (rest, fault) in [
-            (
-                r#""d1_databases": [{}], "ai": {"binding": "AI"}"#,
-                "take them out:\n  ai\n  d1_databases (D1",
-            ),
-            (r#""assets": {"html_handling": 1}"#, "assets.html_handling: invalid type"),
-            (r#""triggers": {"crons": ["0 0 * * 0"]}"#, "a weekday is from 1 to 7"),
-            (r#""queues": {"producers": [{"binding": "A", "queue": "b"}]}"#, "in another Worker"),
-            ("\n\n]", "line 3"),
-        ] {
-            let text = format!(r#"{{"name": "a", "main": "a.js", {rest}}}"#);
-            let error = read(&[("wrangler.json", &text)]).unwrap_err();
-            assert!(error.contains("wrangler.json") && error.contains(fault), "{error}");
-        }
-    }
-
-    #[test]
-    fn a_workers_week_starts_with_one_for_sunday() {
-        for (theirs, ours) in [
-            ("1", "SUN"),
-            ("2-6,7", "MON-FRI,SAT"),
-            ("2/2", "MON-SAT/2"),
-            ("*/2", "*/2"),
-            ("tue", "tue"),
-        ] {
-            assert_eq!(cron_of(&format!("1  2 * * {theirs}")).unwrap(), format!("1 2 * * {ours}"));
-        }
-    }
-}
+mod tests;

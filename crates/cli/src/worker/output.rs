@@ -1,10 +1,14 @@
 //! The build output of a Worker that has `cloudflare.config.ts`. That file is a program, and its build writes what it means.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use heck::ToSnakeCase;
+use serde::Deserialize;
 use serde_json::{Map, Value, json};
+
+use super::document::{Document, Ordered};
 
 pub const SOURCE: &str = "cloudflare.config.ts";
 /// Within the project. The folders `bundle` and `assets` lie beside it.
@@ -28,7 +32,7 @@ pub fn as_wrangler(output: Value, file: &Path) -> Result<Value> {
         ["assets", "env", "exports", "manifest", "triggers"].map(&mut take);
     output.retain(|key, _| !IGNORED.contains(&key.as_str()));
     let mut config = snake_cased(&output.into());
-    for made in ["queues", "vars"] {
+    for made in ["queues", "triggers"] {
         config[made] = json!({});
     }
     if let Some(main) = manifest["mainModule"].as_str() {
@@ -47,7 +51,7 @@ pub fn as_wrangler(output: Value, file: &Path) -> Result<Value> {
             "scheduled" => push(&mut config["triggers"]["crons"], trigger["schedule"].clone()),
             "queue" => {
                 let mut consumer = snake_cased(trigger);
-                consumer["queue"] = trigger["name"].clone();
+                (consumer["queue"], consumer["type"]) = (consumer["name"].take(), Value::Null);
                 push(&mut config["queues"]["consumers"], consumer);
             }
             other => config[format!("the trigger {other}")] = true.into(),
@@ -61,11 +65,27 @@ pub fn as_wrangler(output: Value, file: &Path) -> Result<Value> {
     Ok(config)
 }
 
+/// Those of its bindings that are variables.
+pub fn variables(output: &Document) -> Result<BTreeMap<String, Ordered>> {
+    #[derive(Deserialize)]
+    struct Output {
+        env: Option<BTreeMap<String, Binding>>,
+    }
+    #[derive(Deserialize)]
+    struct Binding {
+        #[serde(rename = "type")]
+        kind: String,
+        value: Option<Ordered>,
+    }
+    let bindings = output.parse::<Output>()?.env.into_iter().flatten();
+    let variables = bindings.filter(|(_, it)| ["json", "text"].contains(&&*it.kind));
+    Ok(variables.map(|(name, it)| (name, it.value.unwrap_or(Ordered("null".into())))).collect())
+}
+
 fn add_binding(config: &mut Value, name: &str, binding: &Value) -> Result<()> {
     match type_of(binding)? {
-        "secret" => {}
+        "json" | "secret" | "text" => {}
         "assets" => config["assets"]["binding"] = name.into(),
-        "json" | "text" => config["vars"][name] = binding["value"].clone(),
         "kv" => push(&mut config["kv_namespaces"], json!({"binding": name, "id": binding["id"]})),
         "queue" => {
             ensure!(binding["name"].is_string(), "give the queue's `name`");
@@ -75,7 +95,9 @@ fn add_binding(config: &mut Value, name: &str, binding: &Value) -> Result<()> {
         }
         "worker" => {
             let (service, entrypoint) = (&binding["worker"], &binding["exportName"]);
-            let service = json!({"binding": name, "service": service, "entrypoint": entrypoint});
+            let service = json!({
+                "binding": name, "service": service, "entrypoint": entrypoint, "props": binding["props"],
+            });
             push(&mut config["services"], service);
         }
         other => {
@@ -91,7 +113,10 @@ fn type_of(value: &Value) -> Result<&str> {
 }
 
 fn push(list: &mut Value, item: Value) {
-    *list = list.as_array().into_iter().flatten().cloned().chain([item]).collect();
+    match list {
+        Value::Array(items) => items.push(item),
+        _ => *list = json!([item]),
+    }
 }
 
 /// Only its own keys change.

@@ -1,5 +1,8 @@
 //! The folders of `guests/workers` deploy as they are.
 
+mod bundles;
+mod settings;
+
 use std::fs;
 use std::process::Command;
 
@@ -14,6 +17,18 @@ fn copy(cluster: &Cluster, worker: &str, build: &str) {
     let mut shell = Command::new("sh");
     shell.args(["-c", &script, &repo(&format!("guests/workers/{worker}"))]);
     run(shell.current_dir(cluster.path("")).env("WRANGLER_SEND_METRICS", "false")).ok();
+}
+
+/// Writes a Worker named `app` with these further keys.
+fn write(cluster: &Cluster, mut config: Value, files: &[(&str, &str)]) {
+    for (key, usual) in [("name", "app"), ("main", "app.js"), ("compatibility_date", "2025-09-15")]
+    {
+        config.as_object_mut().unwrap().entry(key).or_insert(usual.into());
+    }
+    for (name, text) in files.iter().chain(&[("wrangler.json", &*config.to_string())]) {
+        fs::create_dir_all(cluster.path(name).parent().unwrap()).unwrap();
+        fs::write(cluster.path(name), text).unwrap();
+    }
 }
 
 fn shown(answer: &Answer) -> String {

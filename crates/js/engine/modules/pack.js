@@ -14,7 +14,7 @@ const TAKEN = `_http_common _http_incoming _http_outgoing _http_server assert as
 const TAKEN_INTERNALS = `assert assert/ buffer constants errors events/ fixed_queue freelist http mime net per_context/primordials
   querystring readline/ repl/history streams/ util util/colors util/comparisons util/diff util/inspect util/parse_args/ util/types validators
   webstreams/adapters`.split(/\s+/);
-/** Each is a module, a text of it, and what replaces that. */
+/** Each is a module, a text of it, and what replaces that. @type {[string, string | RegExp, string][]} */
 const EDITS = [
   // Its 400 classes would take half a megabyte. Each is now made as it is first asked for.
   [
@@ -25,6 +25,9 @@ const EDITS = [
     }
     function makeCode(sym, val, def, ...otherClasses) {`,
   ],
+  // The node hides a secret only where it is whole, so a value that is too long to quote is left out.
+  ["internal/errors", /\$\{StringPrototypeSlice\((value|inspected), 0, \d+\)\}\.\.\./g, "..."],
+  ["internal/assert/assertion_error", /\$\{StringPrototypeSlice\((string|res|other), [^)]+\)\}\.\.\./g, "..."],
   // QuickJS has it only with threads.
   ["internal/per_context/primordials", "'Atomics',", ""],
 ];
@@ -47,7 +50,7 @@ for (const [name, source] of Object.entries(library)) {
   const isInternal = TAKEN_INTERNALS.some((it) => (it.endsWith("/") ? name.startsWith(`internal/${it}`) : name === `internal/${it}`));
   if (isInternal || TAKEN.includes(name)) {
     const edited = EDITS.filter((it) => it[0] === name).reduce((text, [, old, replacement]) => {
-      if (!text.includes(old)) {
+      if (text.replace(old, replacement) === text) {
         throw new Error(`${name} no longer has ${old}`);
       }
       return text.replace(old, replacement);

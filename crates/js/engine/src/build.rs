@@ -17,7 +17,7 @@ const UNCOLLECTED_BYTES: usize = 4 << 20;
 const WEB: &str = include_str!(env!("WEB_BUNDLE"));
 /// Nodes tell an old engine by this text. When a release mends wrong answers, add it to
 /// `OLD_ENGINES` in `torpor-cell`, and raise its number here.
-const KEY_VALUE: &str = "export { open } from 'torpor:web@3'";
+const KEY_VALUE: &str = "export { open } from 'torpor:web@4'";
 
 /// Room for the argument of `torpor_load` or `torpor_warm_up`.
 #[unsafe(no_mangle)]
@@ -89,7 +89,7 @@ fn install(ctx: &Ctx) -> rquickjs::Result<Persistent<Object<'static>>> {
         export(&native)?;
     }
     ctx.globals().set("native", native)?;
-    let (web, evaluated) = Module::declare(ctx.clone(), "torpor:web@3", WEB)?.eval()?;
+    let (web, evaluated) = Module::declare(ctx.clone(), "torpor:web@4", WEB)?.eval()?;
     evaluated.finish::<()>()?;
     Module::evaluate(ctx.clone(), "torpor:key-value", KEY_VALUE)?.finish::<()>()?;
     Ok(Persistent::save(ctx, web.namespace()?))

@@ -133,7 +133,7 @@ fn broken(error: StreamError) -> Failure {
 pub fn accept(
     request: IncomingRequest,
     response: ResponseOutparam,
-) -> (String, String, Headers, Handle) {
+) -> (String, String, String, Headers, Handle) {
     RESPONSE.set(Some(response));
     let method = match request.method() {
         Method::Other(name) => name,
@@ -149,7 +149,7 @@ pub fn accept(
     let url = url::Url::parse(&url).map_or(url, String::from);
     let mut headers = listed(request.headers());
     headers.push(List(("host".into(), Latin1(host.into()))));
-    (method, url, headers, reading(request.consume()))
+    (method, url, target.into(), headers, reading(request.consume()))
 }
 
 fn respond(status: u16, headers: Headers) -> Result<Handle> {

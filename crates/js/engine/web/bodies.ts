@@ -13,6 +13,9 @@ import { bytesOf, ignore, INNER, isBinary, joined, textOf, utf8 } from "./values
 
 /** A body that the host is receiving. */
 export class Incoming {
+  /** What `isEmpty` has read. */
+  #first: { chunk: Uint8Array | undefined } | undefined;
+
   constructor(
     private handle: Handle,
     private signal?: AbortSignal,
@@ -34,7 +37,15 @@ export class Incoming {
     }
   }
 
+  /** Whether it has ended with no bytes. It does not wait. */
+  get isEmpty(): boolean {
+    return !(this.#first = { chunk: this.#read() }).chunk;
+  }
+
   #read(): Uint8Array | undefined {
+    if (this.#first) {
+      return [this.#first.chunk, (this.#first = undefined)][0];
+    }
     try {
       return native.read(this.handle);
     } catch (cause) {
@@ -53,6 +64,8 @@ export type Fixed = string | Uint8Array;
 export interface Chunks {
   next(): Promise<Uint8Array | undefined>;
   cancel(reason?: unknown): void;
+  /** From `lengths`. */
+  length?: number;
 }
 
 export function isFixed(source: unknown): source is Fixed {
@@ -61,6 +74,9 @@ export function isFixed(source: unknown): source is Fixed {
 
 /** What each stream of a body stands for. If it is passed on untouched, it need not run. */
 const origins = new WeakMap<ReadableStream, Fixed | Incoming>();
+
+/** The streams that fail unless they give just so many bytes. */
+export const lengths = new WeakMap<ReadableStream, number>();
 
 function requireUnused(stream: ReadableStream): void {
   if (stream.locked || stream[INNER].isDisturbed) {
@@ -80,6 +96,7 @@ function chunksOf(stream: ReadableStream): Chunks {
       return value;
     },
     cancel: (reason) => void reader.cancel(reason).catch(ignore),
+    length: lengths.get(stream),
   };
 }
 
@@ -122,6 +139,12 @@ export class Body {
 
   get isUsed(): boolean {
     return this.#source instanceof ReadableStream ? this.#source[INNER].isDisturbed : this.#source === undefined;
+  }
+
+  /** Whether it is known to have no bytes. */
+  get isEmpty(): boolean {
+    const source = this.#source instanceof ReadableStream ? origins.get(this.#source) : this.#source;
+    return isFixed(source) ? !source.length : !this.isUsed && Boolean(source?.isEmpty);
   }
 
   get stream(): ReadableStream {
@@ -216,7 +239,11 @@ export async function transmit(source: Uint8Array | Chunks, body: Handle): Promi
     for (let left = chunks ? await chunks.next() : whole; left; ) {
       const room = native.room(body);
       if (room) {
-        await fairly(native.write(body, left.subarray(0, room)));
+        native.write(body, left.subarray(0, room));
+        // What is there and fits ends before any other job runs, too.
+        if (chunks || left.length > room) {
+          await fairly(undefined);
+        }
         left = left.length > room ? left.subarray(room) : chunks && (await chunks.next());
       } else {
         await whenReady(body);

@@ -1,5 +1,6 @@
 // `console`, which writes to the service's log. An object takes one line.
 
+import { now } from "./clock.js";
 import { located } from "./lines.js";
 import { native } from "./native.js";
 
@@ -78,7 +79,7 @@ const log = (...given: unknown[]) => native.print(false, located(format(given)).
 const error = (...given: unknown[]) => native.print(true, located(format(given)).toWellFormed());
 const counts = new Map<string, number>();
 const starts = new Map<string, number>();
-const timeLog = (label = "default") => log(`${label}: ${(native.elapsed() - (starts.get(label) ?? NaN)).toFixed(3)}ms`);
+const timeLog = (label = "default") => log(`${label}: ${(now() - (starts.get(label) ?? NaN)).toFixed(3)}ms`);
 
 export const console = {
   ...Object.fromEntries(["debug", "dir", "group", "groupCollapsed", "info", "log", "table"].map((name) => [name, log])),
@@ -88,7 +89,7 @@ export const console = {
   trace: (...given: unknown[]) => error(`Trace: ${format(given)}${callsOf(new Error())}`),
   count: (label = "default") => log(`${label}: ${counts.set(label, (counts.get(label) ?? 0) + 1).get(label)}`),
   countReset: (label = "default") => void counts.delete(label),
-  time: (label = "default") => void starts.set(label, native.elapsed()),
+  time: (label = "default") => void starts.set(label, now()),
   timeLog,
   timeEnd: timeLog,
   groupEnd() {},

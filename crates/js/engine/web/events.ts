@@ -1,7 +1,7 @@
 // Events and abort signals. There is no tree of targets, so nothing captures or bubbles.
 
+import { now } from "./clock.js";
 import { attempt, DELAY_MS_MAX, setTimeout } from "./loop.js";
-import { native } from "./native.js";
 import { dictionaryOf, INNER, integerOf } from "./values.js";
 
 type Callback = ((event: any) => unknown) | { handleEvent(event: any): unknown } | null;
@@ -23,7 +23,7 @@ class EventState {
   isTrusted = false;
   target: EventTarget | null = null;
   currentTarget: EventTarget | null = null;
-  timeStamp = native.elapsed();
+  timeStamp = now();
   stops?: "later" | "at once";
   isPassive?: boolean;
 }

@@ -28,9 +28,11 @@ const CODES: Record<string, string> = {
   HttpRequestDenied: "EACCES",
   HttpResponseIncomplete: "ECONNRESET",
 };
+/** Such a name leads to the service's stores, its jobs or its tenant's services. */
+const NODES_OWN = /(^|\.)torpor\.internal\.*$/;
 const CREDENTIALS = ["authorization", "cookie", "proxy-authorization"];
 /** Those beyond the first four cannot be unpacked. Any other name is no coding, and is ignored as browsers do. */
-const FORMATS = new Map(Object.entries({ gzip: "gzip", "x-gzip": "gzip", deflate: "deflate", br: "brotli", zstd: "zstd", compress: "compress" }));
+export const FORMATS = new Map(Object.entries({ gzip: "gzip", "x-gzip": "gzip", deflate: "deflate", br: "brotli", zstd: "zstd", compress: "compress" }));
 
 interface Hop {
   method: string;
@@ -48,7 +50,7 @@ export async function fetch(input: unknown, options?: RequestOptions): Promise<R
     const parts = hop.url.protocol === "data:" && !redirects ? dataOf(url) : await exchange({ ...hop, headers: withSettings(hop.headers, hop.url, settings) }, signal);
     const location = REDIRECTS.includes(parts.status) && settings.redirect !== "manual" ? parts.headers.get("location") : null;
     if (location === null) {
-      const response = new Response(INNER, { ...unpacked(parts), type: "basic", url: hop.url.href.split("#")[0], redirected: redirects > 0 });
+      const response = new Response(INNER, { ...(options?.encodeResponseBody === "manual" ? { ...parts, isEncoded: true } : unpacked(parts)), type: "basic", url: hop.url.href.split("#")[0], redirected: redirects > 0 });
       return settings.integrity ? verified(response, settings.integrity) : response;
     }
     (parts.body?.take() as Chunks | undefined)?.cancel();
@@ -118,6 +120,9 @@ function withLength(headers: Pair[], length: number): Pair[] {
 
 function redirected(hop: Hop, status: number, location: string): Hop {
   const url = targetOf(location.replace(/[\x80-\xff]/g, escape), hop.url);
+  if (NODES_OWN.test(url.hostname) && !NODES_OWN.test(hop.url.hostname)) {
+    throw new TypeError(`fetch failed: ${hop.url.origin} may not redirect to ${url.hostname}`);
+  }
   const headers = url.origin === hop.url.origin ? hop.headers : without(hop.headers, ...CREDENTIALS);
   if (status === 303 ? hop.method !== "HEAD" && hop.method !== "GET" : status < 303 && hop.method === "POST") {
     return { ...hop, method: "GET", url, headers: without(headers, ...OF_THE_BODY), content: undefined };

@@ -5,6 +5,7 @@ import { Body, collect, isFixed } from "./bodies.js";
 import { AbortSignal, requireSignal } from "./events.js";
 import { type FormData, readForm } from "./forms.js";
 import { find, Headers, TOKEN } from "./headers.js";
+import { stub } from "./modules.js";
 import { native } from "./native.js";
 import { SETTINGS, type Settings, settingsOf } from "./settings.js";
 import type { ReadableStream } from "./streams/index.js";
@@ -26,6 +27,8 @@ export interface RequestParts extends MessageParts {
   signal?: AbortSignal;
   /** The request's own signal, which follows the one that it was given. */
   follower?: AbortSignal;
+  /** Of the call's own request, what a `Request` would change or drop, and a server of `node:http` gets. */
+  sent?: { target: string; body: Body };
 }
 
 export interface ResponseParts extends MessageParts {
@@ -34,10 +37,12 @@ export interface ResponseParts extends MessageParts {
   type?: string;
   url?: string;
   redirected?: boolean;
+  /** A Worker's word that the body is as its `Content-Encoding` says. */
+  isEncoded?: boolean;
 }
 
-export type RequestOptions = Partial<Record<"method" | "headers" | "body" | "signal" | keyof typeof SETTINGS, unknown>> | null;
-type ResponseOptions = { status?: unknown; statusText?: unknown; headers?: unknown } | null;
+export type RequestOptions = Partial<Record<"method" | "headers" | "body" | "signal" | "dispatcher" | "encodeResponseBody" | keyof typeof SETTINGS, unknown>> | null;
+type ResponseOptions = { status?: unknown; statusText?: unknown; headers?: unknown; encodeBody?: unknown } | null;
 
 class Message<Parts extends MessageParts> {
   [INNER]: Parts;
@@ -130,6 +135,10 @@ export function requestParts(input: unknown, options: RequestOptions | undefined
   if ((content !== null || base?.body) && (method === "GET" || method === "HEAD")) {
     throw new TypeError(`a ${method} request cannot have a body`);
   }
+  // It may pin a certificate, or name a proxy.
+  if (options?.dispatcher) {
+    stub("the option dispatcher of fetch")();
+  }
   if (options?.mode === "no-cors" && !["GET", "HEAD", "POST"].includes(method)) {
     throw new TypeError(`a ${method} request cannot have the mode no-cors`);
   }
@@ -169,7 +178,7 @@ export class Request extends Message<RequestParts> {
   }
 
   clone(): Request {
-    return new Request(INNER, { ...cloned(this[INNER]), follower: undefined });
+    return new Request(INNER, { ...cloned(this[INNER]), follower: undefined, sent: undefined });
   }
 }
 
@@ -189,7 +198,8 @@ function responseParts(body: Body | null, options: ResponseOptions | undefined):
   if (statusText && /[^\t -~\x80-\xff]/.test(`${statusText}`)) {
     throw new TypeError("statusText must be one line of Latin-1");
   }
-  return { status, statusText: `${statusText}`, headers: headersFor(body, headers), body };
+  const isEncoded = options instanceof Response ? options[INNER].isEncoded : options?.encodeBody === "manual";
+  return { status, statusText: `${statusText}`, headers: headersFor(body, headers), body, isEncoded };
 }
 
 export class Response extends Message<ResponseParts> {

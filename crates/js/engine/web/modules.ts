@@ -28,6 +28,17 @@ export function stub(name: string): () => never {
   return Object.defineProperty(fail, "name", { value: name.split(".").at(-1) });
 }
 
+/** Node's functions for files and names fail through their promises or callbacks, and packages wait for that. */
+function lacking(module: string, name: string): (...given: unknown[]) => unknown {
+  const fail = stub(`${module}.${name}`);
+  if (!/^node:(dns|fs)\b/.test(module) || /^[A-Z]|Sync$|^(create|get|set|watch|unwatch)/.test(name)) {
+    return fail;
+  }
+  const later = async () => fail();
+  const byCallback = (...given: any[]) => (typeof given.at(-1) === "function" ? void later().catch((error) => process.nextTick(given.at(-1), error)) : fail());
+  return Object.defineProperty(module.includes("promises") ? later : byCallback, "name", { value: name });
+}
+
 function internalBinding(name: string): unknown {
   return require("internal/bindings")(name);
 }
@@ -48,7 +59,7 @@ function complete(exports: any, shape: Record<string, any>, path: string): objec
     if (typeof value === "object" && value) {
       complete(name in exports ? exports[name] : (exports[name] = {}), value, `${path}.${name}`);
     } else if (!(name in exports)) {
-      exports[name] = value ?? stub(`${path}.${name}`);
+      exports[name] = value ?? lacking(path, name);
     }
   }
   return exports;
@@ -78,7 +89,7 @@ export function moduleText(specifier: string): string {
     throw Object.assign(new Error(`cannot import ${specifier}: ${advice}`), { code: "ERR_MODULE_NOT_FOUND" });
   }
   const names = Object.keys(exports).filter((it) => it !== "default").map((it) => JSON.stringify(it));
-  return `import { builtin } from "torpor:web@3";
+  return `import { builtin } from "torpor:web@4";
     const all = builtin(${JSON.stringify(specifier)}), { ${names.map((it, at) => `${it}: _${at}`)} } = all;
     export { all as default, ${names.map((it, at) => `_${at} as ${it}`)} };`;
 }

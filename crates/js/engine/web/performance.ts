@@ -1,7 +1,6 @@
-// `performance`, which counts from the start of the call.
+// `performance`, with its marks and measures.
 
-import { isBuilding } from "./building.js";
-import { native } from "./native.js";
+import { now } from "./clock.js";
 
 interface Entry {
   name: string;
@@ -14,7 +13,6 @@ interface Entry {
 type Point = string | number;
 
 let entries: Entry[] = [];
-let origin: number | undefined;
 
 function add(entryType: string, name: string, startTime: number, duration: number, detail: unknown = null): Entry {
   entries.push({ name, entryType, startTime, duration, detail });
@@ -37,15 +35,13 @@ function timeOf(point: Point | undefined): number | undefined {
 }
 
 export const performance = {
-  now: () => native.elapsed(),
-  get timeOrigin(): number {
-    return isBuilding ? Date.now() : (origin ??= Date.now() - native.elapsed());
-  },
-  mark: (name: string, options?: Partial<Entry>) => add("mark", name, options?.startTime ?? native.elapsed(), 0, options?.detail),
+  now,
+  timeOrigin: 0,
+  mark: (name: string, options?: Partial<Entry>) => add("mark", name, options?.startTime ?? now(), 0, options?.detail),
   measure(name: string, from?: Point | { start?: Point; end?: Point; duration?: number; detail?: unknown }, to?: Point): Entry {
     const options = typeof from === "object" ? from : { start: from, end: to };
     const [start, duration] = [timeOf(options.start), options.duration];
-    const end = timeOf(options.end) ?? (start === undefined || duration === undefined ? native.elapsed() : start + duration);
+    const end = timeOf(options.end) ?? (start === undefined || duration === undefined ? now() : start + duration);
     const length = duration ?? end - (start ?? 0);
     return add("measure", name, start ?? end - length, length, options.detail);
   },

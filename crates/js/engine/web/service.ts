@@ -4,13 +4,14 @@ import { Body, collect, Incoming, isFixed, transmit } from "./bodies.js";
 import { beginWarmUp, rethrowRefusal } from "./building.js";
 import { handlersEnv } from "./environment.js";
 import { Event, EventTarget } from "./events.js";
-import { Headers, without } from "./headers.js";
+import { find, Headers, without } from "./headers.js";
 import { report, runUntil } from "./loop.js";
 import { Request, Response } from "./messages.js";
 import { require } from "./modules.js";
 import { type Handle, native, type Pair } from "./native.js";
 import { withOnly } from "./pairs.js";
-import { INNER, utf8 } from "./values.js";
+import { URL } from "./urls.js";
+import { INNER, QUEUES, utf8 } from "./values.js";
 
 interface Handler {
   fetch(request: Request, env: object, context: Context): unknown;
@@ -54,6 +55,7 @@ export class FetchEvent extends Event {}
 const target = new EventTarget();
 let handler: Handler | undefined;
 let converse: Handler["fetch"] | undefined;
+let consume: ((request: Request, env: object, context: Context, answer: (response: Response) => void) => Promise<void>) | undefined;
 
 export const listening = {
   addEventListener(...given: Parameters<EventTarget["addEventListener"]>): void {
@@ -63,6 +65,9 @@ export const listening = {
   removeEventListener: target.removeEventListener.bind(target),
   dispatchEvent: target.dispatchEvent.bind(target),
 };
+
+/** What stands for the listeners of `fetch`, if top-level code has added one. */
+export const listener = (): Handler | undefined => handler;
 
 function dispatch(request: Request, env: object, { waitUntil }: Context): unknown {
   let response: unknown;
@@ -79,7 +84,8 @@ export function load(module: { default?: Handler & { queue?: unknown } }, evalua
   const findHandler = () => {
     handler = typeof module.default?.fetch === "function" ? module.default : handler;
     if (typeof module.default?.queue === "function") {
-      handler = require("torpor:consumer").serve(module.default);
+      consume = require("torpor:consumer").consume.bind(undefined, module.default);
+      handler ??= { fetch: () => new Response("This service has no fetch handler.\n", { status: 404 }) };
     }
     if (module.default?.websocket) {
       converse = require("torpor:channels").converse.bind(undefined, module.default.websocket);
@@ -113,15 +119,33 @@ export function warmUp(json: Uint8Array): void {
       throw `It was answered with the status ${response.status}. If that is right, add \`status = ${response.status}\`.`;
     }
   };
+  // Jobs and timers each leave the context as they have found it, but `enterWith` before the first `await` does not.
+  const outer = native.async_context();
   beginWarmUp();
   runUntil(run().finally(rethrowRefusal));
+  native.set_async_context(outer);
 }
 
-export function serve(method: string, url: string, headers: Pair[], handle: Handle): void {
-  const body = method === "GET" || method === "HEAD" ? null : new Body(new Incoming(handle));
+export function serve(method: string, url: string, target: string, headers: Pair[], handle: Handle): void {
+  const sent = { target, body: new Body(new Incoming(handle)) };
+  const body = method === "GET" || method === "HEAD" ? null : sent.body;
   // So `fetch(url, request)` leaves redirects to the client.
   const settings = { redirect: "manual" };
-  runUntil(answer(new Request(INNER, { method, url, settings, headers: Headers[INNER](headers, false), body })));
+  const request = new Request(INNER, { method, url, settings, headers: Headers[INNER](headers, false), body, sent });
+  // Only a node can set this header.
+  const isMessage = request.headers.has("torpor-job") && new URL(url).pathname.startsWith(QUEUES);
+  runUntil(isMessage ? deliver(request) : answer(request));
+}
+
+/** A message never goes to `fetch`, whose success would end it. The first answer counts, and leaves before the handler goes on. */
+async function deliver(request: Request): Promise<void> {
+  const context = new Context();
+  let sending: Promise<void> | undefined;
+  const answer = (response: Response) => void (sending ??= send(response, false).catch(report));
+  await consume?.(request, handlersEnv(), context, answer).catch((error) => (report(error), answer(new Response(null, { status: 500 }))));
+  answer(new Response("This service has no queue handler.\n", { status: 503 }));
+  await sending;
+  await context[INNER]();
 }
 
 async function answer(request: Request): Promise<void> {
@@ -141,7 +165,7 @@ async function answer(request: Request): Promise<void> {
   await context[INNER]();
 }
 
-/** A `content-length` is often copied from a response with another body, so it counts only where there is none. */
+/** A `content-length` is often copied from a response with another body, so it counts only where there is none, or the body vouches for it. */
 function send(response: Response, isForHead: boolean): Promise<void> {
   const { status, headers, body } = response[INNER];
   const taken = body?.take() ?? "";
@@ -154,5 +178,6 @@ function send(response: Response, isForHead: boolean): Promise<void> {
     content.cancel();
     return transmit(new Uint8Array(), native.respond(status, headers[INNER]));
   }
-  return transmit(content, native.respond(status, content instanceof Incoming ? headers[INNER] : without(headers[INNER], "content-length")));
+  const isVouched = content instanceof Incoming || (content.length !== undefined && content.length === Number(find(headers[INNER], "content-length")));
+  return transmit(content, native.respond(status, isVouched ? headers[INNER] : without(headers[INNER], "content-length")));
 }

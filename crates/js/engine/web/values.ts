@@ -8,6 +8,9 @@ export const INNER = Symbol("inner");
 /** Marks the `ArrayBuffer` that small `Buffer`s share. To transfer it would empty them all. */
 export const UNTRANSFERABLE = Symbol("untransferable");
 
+/** A job with a path under it is a message of the queue that the rest names. */
+export const QUEUES = "/.queues/";
+
 export function textOf(value: unknown): string {
   return `${value}`.toWellFormed();
 }

@@ -3,6 +3,9 @@
 mod after_response;
 mod heap;
 mod javascript;
+mod messages;
+mod node_connections;
+mod node_servers;
 mod node_timeouts;
 mod streamed;
 mod web;
@@ -23,6 +26,14 @@ fn deploy(cluster: &Cluster, service: &str, file: &str, rest: &str) {
             format!("name = {service:?}\nsource = 'app.wasm'\nbuild.script = {script:?}\n{rest}");
         std::fs::write(cluster.path("torpor.toml"), text).unwrap();
     }
+    cluster.change(&["deploy", "--build"]);
+}
+
+/// Builds and deploys the text of a module as the service `js`.
+fn deploy_script(cluster: &Cluster, script: &str, rest: &str) {
+    std::fs::write(cluster.path("app.js"), script).unwrap();
+    let text = format!("name = 'js'\nsource = 'app.wasm'\nbuild.script = 'app.js'\n{rest}");
+    std::fs::write(cluster.path("torpor.toml"), text).unwrap();
     cluster.change(&["deploy", "--build"]);
 }
 

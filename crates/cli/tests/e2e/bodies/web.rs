@@ -6,7 +6,7 @@ use std::process::Command;
 use serde_json::json;
 use torpor_model::Digest;
 
-use super::{PLAIN_JS, deploy};
+use super::{PLAIN_JS, deploy, deploy_script};
 use crate::harness::{Cluster, HELLO, OPEN_LOOPBACK, Origin, repo, run};
 
 /// It runs the code that is posted to it.
@@ -137,6 +137,21 @@ fn a_request_without_a_body_is_not_chunked_while_its_guest_waits_for_the_store()
     assert_eq!(cluster.call(0, "js", "/").send().text(), "[200,200,200]");
     let requests = origin.requests();
     assert!(requests.len() == 3 && !requests.concat().contains("chunked"), "{requests:?}");
+}
+
+#[test]
+fn time_passes_between_top_level_code_and_calls_on_every_clock() {
+    let cluster = Cluster::start(1);
+    let script = "import { hrtime, uptime } from 'node:process';
+        const read = () => [Date.now(), performance.now(), Number(hrtime.bigint() / 1000n) / 1000, uptime() * 1000];
+        const loaded = read();
+        export default { fetch() {
+            const [before, now, after] = [Date.now(), read(), Date.now()];
+            const passed = now.map((it, at) => it - loaded[at] + loaded[0]);
+            return Response.json(passed.map((it) => it > before - 100 && it < after + 100));
+        } }";
+    deploy_script(&cluster, script, "");
+    assert_eq!(cluster.call(0, "js", "/").send().json(200), json!([true, true, true, true]));
 }
 
 #[test]

@@ -79,7 +79,7 @@ fn files_on_the_same_route_take_no_handshake_and_pass_on_nothing_forged() {
     cluster.change(&["deploy", "--build"]);
     assert_eq!(cluster.call(0, "chat", "/").send().text(), "page");
     for path in ["/", "/no-file"] {
-        assert_eq!(open(&cluster, 0, path).ask("hi"), "hi", "{path}");
+        assert_eq!(open(&cluster, 0, path).ask("\u{feff}hi"), "\u{feff}hi", "{path}");
     }
     let forged = cluster.call(0, "chat", "/no-file").header("meta-user", "root");
     assert_eq!(forged.header("grip-sig", "mine").send().text(), r#"[null,"torpor"]"#);

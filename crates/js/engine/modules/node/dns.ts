@@ -6,4 +6,10 @@ function lookup(name: string, ...rest: any[]): void {
   promises.lookup(name, rest[0]).then(pass, (error: Error) => engine.nextTick(done, error));
 }
 
-export = { lookup, promises };
+/** Its queries fail as the module's own do, and packages then turn to `lookup`. */
+function Resolver(): object {
+  const queries = Object.entries(require("dns")).filter(([name]) => /^(resolve|reverse|[gs]etServers)/.test(name));
+  return { ...Object.fromEntries(queries), cancel: engine.ignore };
+}
+
+export = { Resolver, lookup, promises };

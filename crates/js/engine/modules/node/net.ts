@@ -2,7 +2,8 @@
 
 const { Duplex } = require("stream");
 const { isIP, isIPv4, isIPv6 } = require("internal/net");
-const { Connection }: typeof import("./internal/connection.js") = require("internal/connection");
+const { Connection, lookUp }: typeof import("./internal/connection.js") = require("internal/connection");
+const { checkNet }: typeof import("./internal/connection-options.js") = require("internal/connection-options");
 const { INNER } = engine;
 
 /** `connect` takes options, or a port and a host, and then a listener. */
@@ -18,9 +19,12 @@ class Socket extends Duplex {
   #connection: InstanceType<typeof Connection> | undefined;
   /** It gives the connection, once that is ready for use. */
   #opened = Promise.withResolvers<InstanceType<typeof Connection>>();
+  /** The write that waits for that. */
+  #firstWrite: (() => void) | undefined;
   #timer = 0;
 
   constructor(options: Options = {}) {
+    checkNet(options);
     super({ allowHalfOpen: false, ...options });
   }
 
@@ -33,7 +37,9 @@ class Socket extends Duplex {
   }
 
   connect(...given: any[]): this {
-    const { host, port, path, timeout } = optionsOf(given);
+    const options = optionsOf(given);
+    const { host, port, path, timeout } = options;
+    checkNet(options);
     if (path || !/^\d+$/.test(port)) {
       engine.stub("connections without a port")();
     }
@@ -44,7 +50,7 @@ class Socket extends Duplex {
     given.filter((it) => typeof it === "function").forEach((listener) => this.once("connect", listener));
     const connection = new Connection();
     this.remotePort = Number(port);
-    this[INNER](connection, connection.open(host || "localhost", Number(port)), ["connect", "ready"]);
+    this[INNER](connection, connection.open(host || "localhost", Number(port), (name) => this.#find(name, options)), ["connect", "ready"]);
     return this.setTimeout(timeout ?? this.timeout);
   }
 
@@ -59,6 +65,7 @@ class Socket extends Duplex {
     const begin = () => {
       Object.assign(this, { connecting: false, remoteAddress: connection!.address, remoteFamily: `IPv${isIP(connection!.address)}` });
       this.#opened.resolve(connection!);
+      [this.#firstWrite, (this.#firstWrite = undefined)][0]?.();
       events.forEach((name) => this.emit(name));
       this.read(0);
     };
@@ -100,7 +107,15 @@ class Socket extends Duplex {
     const bytes = engine.joined(chunks.map((it) => it.chunk));
     this.bytesWritten += bytes.length;
     this.#moved();
-    void this.#opened.promise.then((it) => it.write(bytes)).then(() => done(), done);
+    const write = () => {
+      const waiting = this.#connection!.write(bytes);
+      void (waiting ? waiting.then(() => done(), done) : done());
+    };
+    if (this.pending) {
+      this.#firstWrite = write;
+    } else {
+      write();
+    }
   }
 
   _final(done: Callback): void {
@@ -109,9 +124,25 @@ class Socket extends Duplex {
 
   _destroy(error: Error | null, done: Callback): void {
     this.#connection?.close();
-    [this.#connection, this.connecting] = [undefined, false];
+    [this.#connection, this.#firstWrite, this.connecting] = [undefined, undefined, false];
     engine.clearTimeout(this.#timer);
     done(error);
+  }
+
+  /** A listener of `lookup` may destroy the socket, to bar an address. */
+  async #find(host: string, { family: wanted, hints = 0, lookup }: Options): Promise<string[]> {
+    if (isIP(host)) {
+      return [host];
+    }
+    const family = Number(`${wanted ?? 0}`.replace("IPv", ""));
+    const byOwn = (resolve: (found: string[]) => void, reject: Callback) =>
+      lookup(host, { family, hints, all: true }, (error: unknown, found: string | Options[]) => (error ? reject(error) : resolve(Array.isArray(found) ? found.map((it) => it.address) : [found])));
+    const found = (await (lookup ? new Promise(byOwn) : lookUp(host))).filter((it) => isIP(it) && (!family || isIP(it) === family));
+    if (!found.length) {
+      throw Object.assign(new Error(`getaddrinfo ENOTFOUND ${host}`), { code: "ENOTFOUND", syscall: "getaddrinfo" });
+    }
+    found.forEach((address) => this.emit("lookup", null, address, isIP(address), host));
+    return found;
   }
 
   #moved(): void {

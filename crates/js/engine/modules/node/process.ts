@@ -6,9 +6,12 @@ const EventEmitter = require("events");
 const node = native.packed("fact:version");
 const LACKING = "abort binding chdir cpuUsage dlopen exit getActiveResourcesInfo kill loadEnvFile memoryUsage resourceUsage umask".split(" ");
 
-function hrtime([seconds, nanos] = [0, 0]): [number, number] {
-  const passed = Math.round(native.elapsed() * 1e6) - seconds * 1e9 - nanos;
-  return [Math.floor(passed / 1e9), passed % 1e9];
+const SECOND = 1_000_000_000n;
+const nanos = () => BigInt(engine.startMs()) * 1_000_000n + BigInt(Math.round(native.elapsed() * 1e6));
+
+function hrtime(since = [0, 0]): [number, number] {
+  const passed = nanos() - BigInt(since[0]) * SECOND - BigInt(since[1]);
+  return [Number(passed / SECOND), Number(passed % SECOND)];
 }
 
 /** Each write is a line of the log. */
@@ -39,7 +42,7 @@ Object.assign(process, Object.fromEntries(LACKING.map((name) => [name, stub(`pro
   execPath: "",
   features: {},
   getBuiltinModule: builtin,
-  hrtime: Object.assign(hrtime, { bigint: () => BigInt(Math.round(native.elapsed() * 1e6)) }),
+  hrtime: Object.assign(hrtime, { bigint: nanos }),
   pid: 1,
   platform: "linux",
   ppid: 0,
@@ -47,7 +50,7 @@ Object.assign(process, Object.fromEntries(LACKING.map((name) => [name, stub(`pro
   stderr: output(2),
   stdout: output(1),
   title: "torpor",
-  uptime: () => native.elapsed() / 1000,
+  uptime: () => engine.now() / 1000,
   version: `v${node}`,
   versions: { node },
 });

@@ -8,17 +8,23 @@ class TLSSocket extends Socket {
   authorized = false;
   authorizationError = null;
   alpnProtocol = false;
+
+  /** One that a service made itself would say that it is encrypted, and not be. */
+  constructor(key: unknown, options: Options) {
+    super(key === INNER ? options : engine.stub("new TLSSocket: use tls.connect")());
+  }
 }
 
 engine.define(TLSSocket.prototype, Object.fromEntries(["getCipher", "getPeerCertificate", "getProtocol"].map((it) => [it, engine.stub(`TLSSocket.${it}`)])));
 
 function connect(...given: any[]): TLSSocket {
   const options = optionsOf(given);
-  const plain = options.socket ?? new Socket().connect({ host: options.host, port: options.port, path: options.path });
+  const plain = options.socket ?? new Socket().connect({ ...options, timeout: 0 });
   const [connection, opened] = plain[INNER]?.() ?? engine.stub("TLS over anything but a socket of node:net")();
-  const socket = Object.assign(new (TLSSocket as any)(options), { remotePort: plain.remotePort, servername: options.servername });
+  const socket = Object.assign(new TLSSocket(INNER, options) as any, { remotePort: plain.remotePort, servername: options.servername });
   given.filter((it) => typeof it === "function").forEach((listener) => socket.once("secureConnect", listener));
   plain.on("error", (error: Error) => socket.destroy(error)).on("close", () => socket.destroy());
+  plain.on("lookup", (...found: unknown[]) => socket.emit("lookup", ...found));
   socket.on("close", () => plain.destroy());
   const secured = opened.then(() => connection.secure(options)).then((fault: string | undefined) => {
     Object.assign(socket, { authorized: !fault, authorizationError: fault ?? null });

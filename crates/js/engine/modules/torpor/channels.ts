@@ -164,10 +164,10 @@ async function converse(handlers: SocketHandlers, request: Request, env: object,
     } else if (kind === "CLOSE" || kind === "DISCONNECT") {
       const code = content.length ? (content[0]! << 8) | content[1]! : 1006;
       state.isClosed = true;
-      await handlers.close?.(socket, { code, reason: native.decode(content.subarray(2)) }, env, context);
+      await handlers.close?.(socket, { code, reason: engine.exactText(content.subarray(2)) }, env, context);
     } else if (!state.isClosed) {
       try {
-        await handlers.message?.(socket, kind === "TEXT" ? native.decode(content) : content.slice(), env, context);
+        await handlers.message?.(socket, kind === "TEXT" ? engine.exactText(content) : content.slice(), env, context);
       } catch (error) {
         // The answers to earlier messages are still sent.
         report(error);

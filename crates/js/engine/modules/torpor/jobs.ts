@@ -1,9 +1,8 @@
 // The module `torpor:jobs`, whose queues are also a Worker's bindings. The template's torpor.d.ts describes it.
 // A message is a job whose path names its queue. `torpor:consumer` gives it to the handler.
 
-const { bytesOf, isBinary } = engine;
+const { QUEUES, bytesOf, isBinary } = engine;
 
-const PATH = "/.queues/";
 const TYPES = { json: "application/json", text: "text/plain; charset=utf-8", bytes: "application/octet-stream" };
 /** How many of a batch are on their way at once. */
 const SENDERS = 8;
@@ -21,12 +20,20 @@ function seconds(given: unknown): number {
   return given;
 }
 
+/** A header would make the same of many others, such as of all objects, or of a string and that string with a space. */
+function keyOf(given: unknown): string {
+  if (typeof given === "string" ? !given || given !== given.trim() : typeof given !== "bigint" && !Number.isFinite(given)) {
+    throw new TypeError("a key must be a number, or a string that is not empty and has no space at either end");
+  }
+  return `${given}`;
+}
+
 /** A Worker's binding of a queue. */
 class Queue {
   #url: string;
 
   constructor(name: string, service?: string) {
-    this.#url = `http://${service ?? "self.jobs"}.torpor.internal${PATH}${encodeURIComponent(name)}`;
+    this.#url = `http://${service ?? "self.jobs"}.torpor.internal${QUEUES}${encodeURIComponent(name)}`;
   }
 
   async send(body: unknown, options?: Options): Promise<string> {
@@ -64,20 +71,25 @@ function requestOf(message: unknown, { contentType = isBinary(message) ? "bytes"
   }
   const headers: Record<string, string> = {
     "content-type": TYPES[type],
+    // Another service takes a private job only with both.
     prefer: "respond-async",
     "torpor-delay-ms": `${Math.ceil(seconds(delaySeconds) * 1000)}`,
     "queued-at": `${Date.now()}`,
-    ...(key === undefined ? {} : { "idempotency-key": String(key) }),
+    ...(key === undefined || key === null ? {} : { "idempotency-key": keyOf(key) }),
   };
   return { method: "POST", headers, body };
 }
 
 /** Without a `service`, its messages go to the service's own handler. */
 function queue(name: unknown = "default", service?: unknown): Queue {
-  if (service !== undefined && !/^[a-z0-9-]+$/.test(String(service))) {
+  // A URL would drop a segment of dots, and so send the message to `fetch`.
+  if (typeof name !== "string" || name === "." || name === "..") {
+    throw new TypeError("that is no name of a queue");
+  }
+  if (service !== undefined && (typeof service !== "string" || !/^[a-z0-9-]+$/.test(service))) {
     throw new TypeError("that is no name of a service");
   }
-  return new Queue(String(name), service as string | undefined);
+  return new Queue(name, service);
 }
 
 const send: Queue["send"] = (body, options) => queue().send(body, options);

@@ -66,10 +66,15 @@ function headOf({ metadata }: Options): object {
 }
 
 class KvNamespace {
-  #store: ReturnType<typeof engine.open>;
+  #name: () => string;
 
-  constructor(name: string) {
-    this.#store = engine.open(name);
+  /** Only a call knows the store's name. */
+  constructor(name: () => string) {
+    this.#name = name;
+  }
+
+  get #store(): ReturnType<typeof engine.open> {
+    return engine.open(this.#name());
   }
 
   get(key: unknown, options?: string | Options): Promise<unknown> {
@@ -90,15 +95,19 @@ class KvNamespace {
     await this.#store.delete(keyOf(key));
   }
 
-  /** A page has fewer keys than its limit if some have expired, or their values are large. */
+  /** The store ends a page by the bytes of its values, so one page here may take several of those. */
   async list({ prefix, limit, cursor }: Options = {}): Promise<object> {
-    const [most, from] = [limit >= 1 ? Math.min(Math.trunc(limit), LIST_MAX) : LIST_MAX, cursor ? exactText(Uint8Array.fromBase64(cursor)) : ""];
-    const page = await this.#store.list({ prefix: `${prefix ?? ""}`.toWellFormed(), limit: most, cursor: from, form: "bytes" });
-    const keys = (page.entries as Options[]).map(({ key, value, expiresAt }) => {
-      const { metadata } = entryOf(value)!;
-      return { name: key, ...(expiresAt && { expiration: Math.floor(expiresAt / 1000) }), ...(metadata !== undefined && { metadata }) };
-    });
-    return { keys, list_complete: page.cursor === null, ...(page.cursor !== null && { cursor: utf8(page.cursor).toBase64() }), cacheStatus: null };
+    const [most, keys] = [limit >= 1 ? Math.min(Math.trunc(limit), LIST_MAX) : LIST_MAX, [] as object[]];
+    let from: string | null = cursor ? exactText(Uint8Array.fromBase64(cursor)) : "";
+    while (from !== null && keys.length < most) {
+      const page = await this.#store.list({ prefix: `${prefix ?? ""}`.toWellFormed(), limit: most - keys.length, cursor: from, form: "bytes" });
+      for (const { key, value, expiresAt } of page.entries as Options[]) {
+        const { metadata } = entryOf(value)!;
+        keys.push({ name: key, ...(expiresAt && { expiration: Math.floor(expiresAt / 1000) }), ...(metadata !== undefined && { metadata }) });
+      }
+      from = page.cursor as string | null;
+    }
+    return { keys, list_complete: from === null, ...(from !== null && { cursor: utf8(from).toBase64() }), cacheStatus: null };
   }
 
   async #read(key: unknown, shown: (entry: Entry | undefined) => unknown): Promise<unknown> {

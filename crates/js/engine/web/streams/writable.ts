@@ -11,7 +11,7 @@ export const sinkOf = (stream: unknown): Sink => innerOf(stream, Sink, "Writable
 export class WritableStream {
   [INNER]: Sink;
 
-  constructor(given: { write?(chunk: unknown): unknown; close?(): unknown; abort?(reason: unknown): unknown });
+  constructor(given: { write?(chunk: unknown): unknown; close?(): unknown; abort?(reason: unknown): unknown }, strategy?: { size(chunk: unknown): number });
   /** Only the modules here have `INNER`. */
   constructor(key: typeof INNER, state: Sink);
   constructor(given: unknown = undefined, options?: unknown) {

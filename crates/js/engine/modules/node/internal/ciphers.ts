@@ -1,4 +1,4 @@
-// AES for `node:crypto`. The engine's ciphers take a whole message, so these work on what they have been given so far.
+// AES for `node:crypto`, on the engine's ciphers, which take a whole message.
 
 const { joined, native, stub } = engine;
 const { Transform } = require("stream");
@@ -9,6 +9,7 @@ type Bytes = Uint8Array;
 
 const BLOCK = 16;
 const NONE = new Uint8Array();
+const ZEROS = new Uint8Array(BLOCK);
 
 class Cipher extends Transform {
   #encrypts: boolean;
@@ -16,8 +17,12 @@ class Cipher extends Transform {
   #key: Bytes;
   /** For CBC, the last block of the cipher text. */
   #iv: Bytes;
-  /** For CBC, what does not fill a block yet. For the others, all so far. */
+  /** For CBC, what does not fill a block yet. */
   #held: Bytes = NONE;
+  /** For GCM, all input, for the tag. */
+  #given: Bytes[] = [];
+  #length = 0;
+  #firstCounter: Bytes | undefined;
   #additional: Bytes = NONE;
   #tag: Bytes | undefined;
   #decoder: any;
@@ -41,10 +46,10 @@ class Cipher extends Transform {
   update(data: unknown, inputEncoding?: string, encoding?: string): unknown {
     this.#requireOpen();
     const given = bytesFrom(data, inputEncoding);
-    const all = (this.#held = joined([this.#held, given]));
     if (this.#mode !== "cbc") {
-      return this.#output(this.#crypted().subarray(all.length - given.length, all.length), encoding);
+      return this.#output(this.#counted(given), encoding);
     }
+    const all = (this.#held = joined([this.#held, given]));
     // A last block has padding, which only `final` takes off.
     const length = Math.max(0, this.#encrypts ? all.length : all.length - 1) & -BLOCK;
     if (!length) {
@@ -52,7 +57,7 @@ class Cipher extends Transform {
     }
     const [blocks, key] = [all.subarray(0, length), this.#key];
     const made = this.#encrypts
-      ? native.aes_cbc(true, key, this.#iv, blocks).subarray(0, length)
+      ? native.aes_cbc(true, key, this.#iv, blocks).slice(0, length)
       : native.aes_cbc(false, key, this.#iv, joined([blocks, native.aes_cbc(true, key, blocks.subarray(-BLOCK), NONE)]));
     [this.#iv, this.#held] = [(this.#encrypts ? made : blocks).slice(-BLOCK), all.subarray(length)];
     return this.#output(made, encoding);
@@ -62,10 +67,10 @@ class Cipher extends Transform {
     this.#requireOpen();
     this.#hasEnded = true;
     if (this.#mode === "gcm" && this.#encrypts) {
-      this.#tag = this.#crypted().slice(-BLOCK);
+      this.#tag = native.aes_gcm(true, this.#key, this.#iv, this.#additional, joined(this.#given)).slice(-BLOCK);
     } else if (this.#mode === "gcm") {
       try {
-        native.aes_gcm(false, this.#key, this.#iv, this.#additional, joined([this.#held, this.#tag!]));
+        native.aes_gcm(false, this.#key, this.#iv, this.#additional, joined([...this.#given, this.#tag!]));
       } catch {
         throw new Error("Unsupported state or unable to authenticate data");
       }
@@ -109,9 +114,20 @@ class Cipher extends Transform {
     done();
   }
 
-  /** Both modes decrypt as they encrypt. */
-  #crypted(): Bytes {
-    return this.#mode === "ctr" ? native.aes_ctr(this.#key, this.#iv, 128, this.#held) : native.aes_gcm(true, this.#key, this.#iv, this.#additional, this.#held);
+  /** CTR and GCM both decrypt as they encrypt, with a counter for each block. */
+  #counted(given: Bytes): Bytes {
+    const [key, skipped, bits] = [this.#key, this.#length % BLOCK, this.#mode === "gcm" ? 32 : 128];
+    // GCM makes its first counter of the IV. A block of zeros becomes that counter, encrypted.
+    const decrypted = (block: Bytes) => native.aes_cbc(false, key, ZEROS, joined([block, native.aes_cbc(true, key, block, NONE)]));
+    const first = (this.#firstCounter ??= this.#mode === "gcm" ? decrypted(native.aes_gcm(true, key, this.#iv, NONE, ZEROS).subarray(0, BLOCK)) : this.#iv);
+    const [start, modulus] = [BigInt(`0x${first.toHex()}`), 1n << BigInt(bits)];
+    const counter = start - (start % modulus) + ((start + BigInt(Math.floor(this.#length / BLOCK))) % modulus);
+    this.#length += given.length;
+    if (this.#mode === "gcm") {
+      this.#given.push(new Uint8Array(given));
+    }
+    const made = native.aes_ctr(key, Uint8Array.fromHex(counter.toString(16).padStart(2 * BLOCK, "0")), bits, skipped ? joined([ZEROS.subarray(0, skipped), given]) : given);
+    return skipped ? made.slice(skipped) : made;
   }
 
   #requireOpen(): void {

@@ -1,6 +1,7 @@
 // One TCP connection, which may go over to TLS. `node:net`, `node:tls` and `cloudflare:sockets` are built on it.
 
-const { bytesOf, close, native, stub, whenReady } = engine;
+const { bytesOf, close, native, whenReady } = engine;
+const { checkTls }: typeof import("./connection-options.js") = require("internal/connection-options");
 
 type Bytes = Uint8Array;
 
@@ -18,8 +19,6 @@ const CODES: Record<string, string> = {
   "temporary-resolver-failure": "EAI_AGAIN",
   timeout: "ETIMEDOUT",
 };
-/** A connection with one of these would silently be another than it asks for. */
-const LACKING_TLS_OPTIONS = ["cert", "crl", "key", "pfx", "secureContext"];
 
 function failure(syscall: string, target: string, cause: unknown): Error {
   const code = CODES[(cause as Error).message];
@@ -58,13 +57,14 @@ class Connection {
   #hasEnded = false;
   /** What came with the end of the handshake. */
   #said: Bytes = NONE;
-  #sending: Promise<unknown> = Promise.resolve();
+  /** Unless all that was written has gone to the host. */
+  #sending: Promise<void> | undefined;
 
   /** It tries each address of the host in turn. */
-  async open(host: string, port: number): Promise<void> {
+  async open(host: string, port: number, find = lookUp): Promise<void> {
     this.host = host;
     let error: unknown;
-    for (const address of await lookUp(host)) {
+    for (const address of await find(host)) {
       try {
         this.#requireOpen();
         this.#handles = [native.connect(address, port)];
@@ -81,10 +81,7 @@ class Connection {
 
   /** It takes the options of `node:tls`. No read may be under way. Gives Node's code for what is wrong with a certificate that it has let pass. */
   async secure(options: Options): Promise<string | undefined> {
-    LACKING_TLS_OPTIONS.forEach((name) => options[name] && stub(`the option ${name} of node:tls`)());
-    if (options.minVersion === "TLSv1.3") {
-      stub("the option minVersion of node:tls")();
-    }
+    checkTls(options);
     const { ca, servername, host, rejectUnauthorized } = options;
     const trusted = [ca ?? process.env.EXTRA_CA_CERTS ?? ""].flat().map((it) => (typeof it === "string" ? it : engine.exactText(bytesOf(it))));
     const step = native.tls(servername || host || this.host, trusted.join("\n"), !ca, rejectUnauthorized !== false);
@@ -117,11 +114,12 @@ class Connection {
     }
     const [sent, said, , hasEnded] = this.#tls(received, NONE, false);
     this.#hasEnded = hasEnded;
-    this.#send(sent).catch(engine.ignore);
+    this.#send(sent)?.catch(engine.ignore);
     return said;
   }
 
-  write(bytes: Bytes): Promise<unknown> {
+  /** As in Node, what fits leaves at once. It gives a promise only if some bytes have to wait, and needs them until then. */
+  write(bytes: Bytes): Promise<void> | undefined {
     return this.#send(this.#tls ? this.#tls(NONE, bytes, false)[0] : bytes);
   }
 
@@ -142,16 +140,28 @@ class Connection {
     return this.take();
   }
 
-  #send(bytes: Bytes): Promise<unknown> {
-    const send = async () => {
-      const output = this.#handles[1];
-      for (let at = 0; at < bytes.length; ) {
-        const room = await awaited(output, () => this.#orReset(() => native.room(output)) || undefined);
-        this.#orReset(() => native.write(output, bytes.subarray(at, (at += room))));
+  #send(bytes: Bytes): Promise<void> | undefined {
+    let left = bytes;
+    const push = (output: number) => {
+      for (let room; left.length && (room = this.#orReset(() => native.room(output))); left = left.subarray(room)) {
+        this.#orReset(native.write.bind(undefined, output, left.subarray(0, room)));
       }
-      return engine.fairly(undefined);
+      return left.length ? undefined : true;
     };
-    return (this.#sending = this.#sending.then(send));
+    const wait = async () => {
+      await awaited(this.#handles[1], push);
+      this.#sending = this.#sending === sending ? undefined : this.#sending;
+    };
+    let sending: Promise<void>;
+    try {
+      if (!this.#sending && push(this.#handles[1])) {
+        return undefined;
+      }
+      sending = (this.#sending ?? Promise.resolve()).then(wait);
+    } catch (error) {
+      sending = Promise.reject(error);
+    }
+    return (this.#sending = sending);
   }
 
   #requireOpen(): void {

@@ -1,45 +1,40 @@
 // The client of `node:http` and `node:https`. The node sends its requests.
 
-const EventEmitter = require("events");
 const { IncomingMessage } = require("_http_incoming");
 const { OutgoingMessage } = require("_http_outgoing");
+const { checkHttp }: typeof import("./connection-options.js") = require("internal/connection-options");
+const { Agent, admit, checkAgent }: typeof import("./http-agent.js") = require("internal/http-agent");
 const { bodyPipe, fill, headersOf, withoutFraming } = require("internal/http-server");
 const { isURL, urlToHttpOptions } = require("internal/url");
-
-/** A request with one of these would silently go another way than it asks. */
-const LACKING = ["ca", "cert", "createConnection", "key", "localAddress", "lookup", "pfx", "socketPath"];
-
-/** The node keeps the connections, so it only holds options. */
-function Agent(this: any, options: Options = {}): object {
-  const agent = this instanceof Agent ? (this as any) : Object.create(Agent.prototype);
-  EventEmitter.call(agent);
-  return Object.assign(agent, { options, keepAlive: Boolean(options.keepAlive), maxSockets: options.maxSockets ?? Infinity, requests: {}, sockets: {}, freeSockets: {} });
-}
-
-Object.assign(Object.setPrototypeOf(Agent.prototype, EventEmitter.prototype), { destroy: engine.ignore });
 
 class ClientRequest extends OutgoingMessage {
   #abort = new engine.AbortController();
   #isTimed = false;
+  /** Gives up its place with its agent. */
+  #leave: (() => void) | undefined;
 
   constructor(usualProtocol: string, ...given: any[]) {
     super();
     const parts = given.map((it) => (typeof it === "string" || isURL(it) ? urlToHttpOptions(new engine.URL(it)) : typeof it === "object" ? it : {}));
     const options = Object.assign({}, ...parts);
-    const lacking = LACKING.find((name) => options[name] ?? options.agent?.options?.[name] ?? options.agent?.[name]);
-    if (lacking) {
-      engine.stub(`the option ${lacking} of node:http`)();
-    }
+    const agent = options.agent === false ? Agent() : (options.agent ?? require(usualProtocol.slice(0, -1)).globalAgent);
     const [protocol, name] = [options.protocol ?? usualProtocol, options.hostname ?? options.host ?? "localhost"];
-    const server = new engine.URL(`${protocol}//${name.includes(":") ? `[${name}]` : name}${options.port ? `:${options.port}` : ""}`);
-    Object.assign(withoutFraming(this), { protocol, host: name, method: (options.method ?? "GET").toUpperCase(), path: options.path || "/" });
+    const port = options.port || options.defaultPort || agent.defaultPort;
+    const server = new engine.URL(`${protocol}//${name.includes(":") ? `[${name}]` : name}${port ? `:${port}` : ""}`);
+    // As in Node, a request of `https` is never sent in the clear.
+    if (usualProtocol === "https:" && protocol !== usualProtocol) {
+      throw new (require("internal/errors").codes.ERR_INVALID_PROTOCOL)(protocol, usualProtocol);
+    }
+    checkAgent(agent);
+    checkHttp({ ...options, ...agent.options }, server);
+    Object.assign(withoutFraming(this), { agent, joinDuplicateHeaders: options.joinDuplicateHeaders, protocol, host: name, method: (options.method ?? "GET").toUpperCase(), path: options.path || "/" });
     if (!/^\/[!-\xff]*$/.test(this.path)) {
       throw new (require("internal/errors").codes.ERR_UNESCAPED_CHARACTERS)("Request path");
     }
     if (/[#\x7f-\xff]/.test(this.path)) {
       engine.stub("a path of node:http with # or beyond ASCII")();
     }
-    const { headers = {}, auth, signal, timeout = options.agent?.options?.timeout } = options;
+    const { headers = {}, auth, signal, timeout = agent.options?.timeout } = options;
     if (Array.isArray(headers)) {
       headers.flat().forEach((it, at, all) => at % 2 || this.appendHeader(it, all[at + 1]));
     } else {
@@ -52,7 +47,7 @@ class ClientRequest extends OutgoingMessage {
       this.setHeader("authorization", `Basic ${engine.utf8(auth).toBase64()}`);
     }
     given.filter((it) => typeof it === "function").forEach((listener) => this.once("response", listener));
-    this.socket = bodyPipe(() => this, (body: unknown) => this.#send(server, body), (error: Error) => this.destroy(error));
+    this.socket = bodyPipe(() => this, (body: unknown) => this.#queue(server, body), (error: Error) => this.destroy(error));
     this.socket._httpMessage = this;
     this.socket.on("drain", () => this.emit("drain"));
     this.socket.on("timeout", () => this.res?.emit("timeout"));
@@ -102,10 +97,22 @@ class ClientRequest extends OutgoingMessage {
       this.destroyed = true;
       this.socket.setTimeout(0);
       this.#abort.abort();
+      engine.nextTick(() => this.#leave?.());
       const reason = error ?? (this.res ? undefined : Object.assign(new Error("socket hang up"), { code: "ECONNRESET" }));
       engine.nextTick(() => (reason && this.emit("error", reason), this.emit("close")));
     }
     return this;
+  }
+
+  #queue(server: InstanceType<typeof engine.URL>, body: unknown): void {
+    const start = () => {
+      try {
+        this.#send(server, body);
+      } catch (error) {
+        this.destroy(error as Error);
+      }
+    };
+    this.#leave = this.destroyed ? undefined : admit(this.agent, server.origin, start);
   }
 
   #send(server: InstanceType<typeof engine.URL>, body: unknown): void {
@@ -118,7 +125,7 @@ class ClientRequest extends OutgoingMessage {
     const sent = engine.exchange({ method: this.method, url: server, headers: headers[engine.INNER], content }, this.#abort.signal, this.path);
     const receive = (parts: Awaited<typeof sent>) => {
       const response = new engine.Response(engine.INNER, parts);
-      this.res = Object.assign(fill(new IncomingMessage(this.socket), response), { req: this, statusCode: response.status, statusMessage: response.statusText });
+      this.res = Object.assign(fill(Object.assign(new IncomingMessage(this.socket), { joinDuplicateHeaders: this.joinDuplicateHeaders }), response.headers, parts.body), { req: this, statusCode: response.status, statusMessage: response.statusText });
       this.res.on("close", () => this.destroy());
       if (!this.emit("response", this.res)) {
         this.res.resume();

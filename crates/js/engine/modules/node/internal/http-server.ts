@@ -6,6 +6,7 @@ const { IncomingMessage } = require("_http_incoming");
 const { ServerResponse } = require("_http_server");
 
 type Request = InstanceType<typeof engine.Request>;
+type Body = InstanceType<typeof engine.Body>;
 type Response = InstanceType<typeof engine.Response>;
 
 const FIRST_FREE_PORT = 49152;
@@ -75,8 +76,8 @@ function socketFor(write: (chunk: Uint8Array, done: Callback) => void): any {
 }
 
 /** Gives it the headers and the body of a request or a response. */
-function fill(message: any, source: Request | Response, more: string[] = []): any {
-  const lines = [...source.headers[engine.INNER].flat(), ...more];
+function fill(message: any, headers: Request["headers"], body: Body | null, more: string[] = []): any {
+  const lines = [...headers[engine.INNER].flat(), ...more];
   let reader: { read(): Promise<{ done: boolean; value?: Uint8Array }> } | undefined;
   const moved = message.socket[MOVED];
   const end = () => Object.assign(message, { complete: true }).push(null);
@@ -87,11 +88,11 @@ function fill(message: any, source: Request | Response, more: string[] = []): an
     if (!message._consuming) {
       [message._consuming, message._readableState.readingMore] = [true, false];
     }
-    reader ??= source.body?.getReader();
+    reader ??= body?.stream.getReader();
     const pass = ({ done, value }: { done: boolean; value?: Uint8Array }) => (moved(), done ? end() : value!.length ? message.push(value) : message._read());
     return reader ? reader.read().then(pass, abort) : end();
   };
-  return Object.assign(message, { complete: !source.body, httpVersion: "1.1", httpVersionMajor: 1, httpVersionMinor: 1 });
+  return Object.assign(message, { complete: !body, httpVersion: "1.1", httpVersionMajor: 1, httpVersionMinor: 1 });
 }
 
 /** Keeps its head from the socket, and its body in one piece. */
@@ -114,22 +115,39 @@ function headersOf(outgoing: any): [string, string][] {
   return pairs.filter(([name]) => !/^(connection|keep-alive|transfer-encoding)$/i.test(name));
 }
 
-/** The body of a message that is being written. `begin` gets it whole if it ends in the turn of its first write. */
+/** None for a message that states none, or whose body is not sent. */
+function statedLength(outgoing: any): number | undefined {
+  const stated = outgoing._hasBody && headersOf(outgoing).find(([name]) => name.toLowerCase() === "content-length");
+  return stated ? Number(stated[1]) : undefined;
+}
+
+/**
+ * The body of a message that is being written. `begin` gets it whole if it ends in the turn of its first write.
+ * One that ends before its stated length fails, or its receiver would take it for whole.
+ */
 function bodyPipe(outgoing: () => any, begin: (body: unknown) => void, fail: Callback): any {
   const first: Uint8Array[] = [];
-  let controller: any, resume: Callback | undefined;
+  let controller: any, resume: Callback | undefined, stated: number | undefined;
+  let written = 0;
+  const mismatch = () => Object.assign(new Error(`a body of ${written} bytes has a Content-Length of ${stated}`), { code: "ERR_HTTP_CONTENT_LENGTH_MISMATCH" });
   const start = () => {
+    stated = statedLength(outgoing());
     if (outgoing().writableEnded && !socket.writableLength) {
-      return begin(engine.joined(first));
+      return written < stated! ? fail(mismatch()) : begin(engine.joined(first));
     }
     const pull = () => ([resume, resume = undefined][0] as Callback | undefined)?.();
-    begin(new engine.ReadableStream({ start: (it) => void (controller = it), pull, cancel: () => void Object.assign(socket, { isUnwanted: true }).destroy() }));
+    const stream = new engine.ReadableStream({ start: (it) => void (controller = it), pull, cancel: () => void Object.assign(socket, { isUnwanted: true }).destroy() });
+    if (stated !== undefined) {
+      engine.lengths.set(stream, stated);
+    }
+    begin(stream);
     first.forEach((chunk) => chunk.length && controller.enqueue(chunk));
-    outgoing().prependOnceListener("finish", () => socket.destroyed || controller.close());
+    outgoing().prependOnceListener("finish", () => socket.destroyed || (written === (stated ?? written) ? controller.close() : controller.error(mismatch())));
   };
   const socket = socketFor((chunk, done) => {
     // Its writer may use it again, once it is done.
     const copy = new Uint8Array(chunk);
+    written += copy.length;
     if (!controller) {
       if (first.push(copy) === 1) {
         engine.nextTick(() => {
@@ -161,16 +179,20 @@ function serve(port: number, request: Request): Promise<Response> {
     }
     const answer = (body: unknown) => {
       const { statusCode: status, statusMessage: statusText } = response;
-      resolve(new engine.Response(BODILESS.includes(status) || request.method === "HEAD" ? null : body, { status, statusText, headers: headersOf(response) }));
+      resolve(new engine.Response(BODILESS.includes(status) || request.method === "HEAD" ? null : body, { status, statusText, headers: headersOf(response), encodeBody: "manual" }));
     };
     const socket = bodyPipe(() => response, answer, reject);
     const { protocol, pathname, search } = new engine.URL(request.url);
     const remoteAddress = request.headers.get("x-forwarded-for")?.split(",").at(-1)!.trim();
     Object.assign(socket, { encrypted: protocol === "https:" || undefined, localPort: port, remoteAddress, server, address: () => server.address() });
+    const { sent, body: own } = request[engine.INNER];
+    const given = own ?? sent?.body;
+    const body = given && !given.isEmpty ? given : null;
     // Parsers tell by these two headers that there is a body.
-    const framing = request.body && !request.headers.has("content-length") ? ["transfer-encoding", "chunked"] : [];
-    const incoming = fill(new (server.options.IncomingMessage ?? IncomingMessage)(socket), request, framing);
-    Object.assign(incoming, { method: request.method, upgrade: false, url: pathname + search });
+    const framing = body && !request.headers.has("content-length") ? ["transfer-encoding", "chunked"] : [];
+    const incoming = fill(new (server.options.IncomingMessage ?? IncomingMessage)(socket), request.headers, body, framing);
+    // The path stays the one that any check before this has seen.
+    Object.assign(incoming, { method: request.method, upgrade: false, url: pathname + (sent?.target.replace(/^[^?]*/, "") ?? search) });
     const response = withoutFraming(new (server.options.ServerResponse ?? ServerResponse)(incoming));
     // Interim responses go no further.
     Object.assign(response, { writeContinue: engine.ignore, writeEarlyHints: (_: unknown, done?: Callback) => done?.(), writeProcessing: engine.ignore });
