@@ -920,12 +920,46 @@ paths:
       - $ref: "#/components/parameters/service"
     post:
       operationId: restoreService
-      summary: Put a release in place of the whole history, keeping domains and a hold (operator only)
+      summary: Begin a restore, which erases the service's data and refuses its calls and changes (operator only)
       parameters:
         - $ref: "#/components/parameters/idempotencyKey"
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Restore"}}}
+      responses:
+        "201":
+          description: Every call that starts from now on runs this generation or a newer one
+          content: {application/json: {schema: {$ref: "#/components/schemas/Acknowledgment"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/tenants/{tenant}/services/{service}/restore/{generation}/data:
+    parameters:
+      - $ref: "#/components/parameters/tenant"
+      - $ref: "#/components/parameters/service"
+      - {name: generation, in: path, required: true, description: The one that began the restore, schema: {type: integer}}
+    post:
+      operationId: fillService
+      summary: Write a part of a backup, in the format of `torpor tenant restore` (operator only)
+      requestBody:
+        required: true
+        content: {application/octet-stream: {}}
+      responses:
+        "200":
+          description: It is written
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/tenants/{tenant}/services/{service}/restore/{generation}/release:
+    parameters:
+      - $ref: "#/components/parameters/tenant"
+      - $ref: "#/components/parameters/service"
+      - {name: generation, in: path, required: true, description: The one that began the restore, schema: {type: integer}}
+    post:
+      operationId: finishRestore
+      summary: Finish a restore (operator only)
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/RestoredRelease"}}}
       responses:
         "201":
           description: Every call that starts from now on runs this generation or a newer one
@@ -1782,16 +1816,24 @@ components:
         canary: {type: integer, minimum: 1, maximum: 100}
       oneOf: [{required: [component]}, {required: [routes]}]
     Restore:
-      description: One step of `torpor tenant restore`. Its revisions inherit no secrets.
+      type: object
+      additionalProperties: false
+      properties:
+        ownership: {type: integer, description: The tenant's. A later owner of its name is refused.}
+        replace: {type: boolean, description: "The service may exist, and loses its history too"}
+        hold: {type: boolean, description: Put the service on hold}
+        kept: {type: [object, "null"], description: Where the backup ends. Keys that wrote later answer `lease_lost`.}
+        former_secrets: {type: object, description: Fingerprints from a backup}
+        former_values: {type: array, items: {type: object}, description: Further former secrets}
+    RestoredRelease:
+      description: Its revisions inherit no secrets.
       type: object
       additionalProperties: false
       required: [stable]
       properties:
         stable: {$ref: "#/components/schemas/Deploy"}
         canary: {$ref: "#/components/schemas/Deploy"}
-        erase: {type: boolean, description: Erase the service's data and jobs too}
-        hold: {type: boolean, description: Put the service on hold}
-        former_secrets: {type: object, description: Fingerprints from a backup}
+        unprepared: {type: boolean, description: "Run no top-level code, and take no call until the next change"}
     Prune:
       type: object
       additionalProperties: false
@@ -1890,7 +1932,7 @@ components:
         tenant: {$ref: "#/components/schemas/Name"}
         generation: {type: integer, minimum: 0}
         component: {$ref: "#/components/schemas/Digest"}
-        cause: {oneOf: [{enum: [deploy, rollout, delete, hold, lift_hold, secret]}, {$ref: "#/components/schemas/RolledBack"}]}
+        cause: {oneOf: [{enum: [deploy, rollout, delete, hold, lift_hold, secret, restore]}, {$ref: "#/components/schemas/RolledBack"}]}
         created_unix_ms: {type: integer, minimum: 0}
         release: {oneOf: [{$ref: "#/components/schemas/Release"}, {type: "null"}]}
     GenerationPage:

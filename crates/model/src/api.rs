@@ -7,10 +7,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::activation::Secrets;
 use crate::call::job::JobSettings;
-use crate::secret::{self, Fingerprints, Sealed, SealedSecrets};
+use crate::restore::{BeginRestore, FinishRestore, Restoration};
+use crate::secret::{self, Sealed, SealedSecrets};
 use crate::{
-    Canary, Capabilities, Code, Digest, Generation, Invalid, Limits, Name, OutcomeKind, Release,
-    Revision, Route, Schedule,
+    Capabilities, Code, Digest, Generation, Invalid, Limits, Name, OutcomeKind, Revision, Route,
+    Schedule,
 };
 
 /// The body of `POST S/generations`: a revision, a `rollout`, a `rollback` or a `rollback_to`.
@@ -96,59 +97,10 @@ pub enum Change {
     Hold {
         is_on: bool,
     },
-    /// Only the operator sends it.
-    Restore(Box<Restoration>),
-}
-
-/// The body of `POST S/restore`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct RestoreBody {
-    pub stable: ChangeBody,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub canary: Option<ChangeBody>,
-    #[serde(default)]
-    pub erase: bool,
-    #[serde(default)]
-    pub hold: bool,
-    #[serde(default)]
-    pub former_secrets: Fingerprints,
-}
-
-/// A release that takes the place of a service's whole history, and inherits no secret. The service's domains and its hold stay.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Restoration {
-    pub release: Release,
-    /// The service's data and jobs go too.
-    pub erases: bool,
-    /// The service is put on hold.
-    pub holds: bool,
-    /// They are added to the service's own.
-    pub former_secrets: Fingerprints,
-}
-
-impl RestoreBody {
-    pub fn sealing(
-        self,
-        seal: impl Fn(&str, &str) -> Result<Sealed, Invalid>,
-    ) -> Result<Change, Invalid> {
-        let canary = self.canary.map(|it| Change::sealing(it, &seal)).transpose()?;
-        let release = match (Change::sealing(self.stable, &seal)?, canary) {
-            (Change::Deploy { revision: stable, percent: 100 }, None) => {
-                Release { stable, canary: None }
-            }
-            (
-                Change::Deploy { revision: stable, percent: 100 },
-                Some(Change::Deploy { revision, percent: percent @ ..100 }),
-            ) => Release { stable, canary: Some(Canary { percent, revision }) },
-            _ => {
-                let rule = "\"stable\" must be a deploy, and \"canary\" the deploy of a canary";
-                return Err(Invalid(rule.into()));
-            }
-        };
-        let (erases, holds, former_secrets) = (self.erase, self.hold, self.former_secrets);
-        Ok(Change::Restore(Restoration { release, erases, holds, former_secrets }.into()))
-    }
+    /// Only in logs of release 0.6.0.
+    Restore0_6(Box<Restoration>),
+    BeginRestore(Box<BeginRestore>),
+    FinishRestore(Box<FinishRestore>),
 }
 
 impl TryFrom<ChangeBody> for Change {
@@ -160,9 +112,12 @@ impl TryFrom<ChangeBody> for Change {
 }
 
 impl Change {
-    /// Whether it brings revisions of its own, and so can make a service.
     pub fn is_deploy(&self) -> bool {
-        matches!(self, Change::Deploy { .. } | Change::Restore(_))
+        matches!(self, Change::Deploy { .. })
+    }
+
+    pub fn is_of_restore(&self) -> bool {
+        matches!(self, Change::BeginRestore(_) | Change::FinishRestore(_))
     }
 
     /// The same for a request, whichever release has sealed its secrets.
@@ -176,10 +131,6 @@ impl Change {
             _ => {}
         }
         change
-    }
-
-    pub fn restoration(&self) -> Option<&Restoration> {
-        if let Change::Restore(it) = self { Some(it) } else { None }
     }
 
     /// Whether it returns to earlier code, which then gets the secrets that the service has now.

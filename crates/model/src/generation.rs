@@ -40,7 +40,7 @@ pub struct GenerationRecord {
     pub cause: Cause,
     /// By the wall clocks of the shard's replicas. New schedules start from it.
     pub created_unix_ms: u64,
-    /// None once the service is deleted.
+    /// None once the service is deleted, and while a restore fills it.
     pub release: Option<Release>,
 }
 
@@ -64,17 +64,10 @@ pub enum Cause {
     RollbackTo(Generation),
     Delete,
     Secret,
-    /// The operator's. While it is the newest generation, the service takes no call and its tenant cannot change it.
     Hold,
     LiftHold,
-}
-
-impl Cause {
-    /// For a service whose newest generation has this cause.
-    pub fn refusal(self, service: &crate::ServiceId) -> Option<crate::Problem> {
-        let detail = format_args!("the operator has put {service} on hold");
-        (self == Cause::Hold).then(|| crate::Code::TenantSuspended.because(detail))
-    }
+    /// It begins a restore, and has no release.
+    Restore,
 }
 
 /// The weighted revisions that answer a service's calls.
@@ -92,14 +85,6 @@ pub struct Canary {
 }
 
 impl Release {
-    /// With a random number after it, this is the only route of a service whose data a restore is filling.
-    pub const FILLING_PREFIX: &str = "/torpor-restoring-";
-
-    /// Such a release takes no call, and ends the connections that the service had.
-    pub fn is_filling(&self) -> bool {
-        matches!(&self.stable.routes[..], [it] if it.prefix.starts_with(Self::FILLING_PREFIX))
-    }
-
     /// The lot that no canary takes.
     pub const STABLE_LOT: u64 = 99;
     /// The lot that any canary takes.

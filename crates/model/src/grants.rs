@@ -22,6 +22,18 @@ pub const SERVICE_DOMAIN: &str = ".torpor.internal";
 /// In place of a service's name, it reaches the caller's own files. That needs no grant.
 pub const OWN_FILES: &str = "own-files";
 
+pub fn validate_store(name: &str) -> Result<(), Invalid> {
+    let plain = |byte: u8| byte.is_ascii_alphanumeric() || b"-_".contains(&byte);
+    match name.len() <= STORE_NAME_BYTES_MAX && name.bytes().all(plain) {
+        true => Ok(()),
+        false => Err(Invalid(format!(
+            "the store {} needs a name of up to {STORE_NAME_BYTES_MAX} letters, digits, \
+             hyphens and underscores",
+            quote(name)
+        ))),
+    }
+}
+
 impl Capabilities {
     pub fn validate(&self) -> Result<(), Invalid> {
         let Capabilities { allowed_outbound_hosts, allowed_services, key_value_stores } = self;
@@ -37,16 +49,7 @@ impl Capabilities {
         for pattern in allowed_outbound_hosts {
             pattern.parse::<Pattern>()?;
         }
-        let plain = |byte: u8| byte.is_ascii_alphanumeric() || b"-_".contains(&byte);
-        let fits = |it: &str| it.len() <= STORE_NAME_BYTES_MAX;
-        match key_value_stores.iter().find(|it| !fits(it) || !it.bytes().all(plain)) {
-            None => Ok(()),
-            Some(store) => Err(Invalid(format!(
-                "the store {} needs a name of up to {STORE_NAME_BYTES_MAX} letters, digits, \
-                 hyphens and underscores",
-                quote(store)
-            ))),
-        }
+        key_value_stores.iter().try_for_each(|store| validate_store(store))
     }
 
     /// The error names the grant that is missing.

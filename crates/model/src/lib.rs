@@ -28,6 +28,7 @@ pub mod overload;
 pub mod preparation;
 pub mod recovery;
 pub mod removed_headers;
+pub mod restore;
 mod revision_format;
 pub mod routing;
 pub mod schedule;

@@ -201,7 +201,7 @@ impl<'de> Deserialize<'de> for SealedSecrets {
 }
 
 /// Reads secrets from a request. A parser's own message could quote a value.
-pub(crate) fn quietly<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Secrets>, D::Error> {
+pub fn quietly<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Secrets>, D::Error> {
     let rule = "\"secrets\" must be an object whose values are strings";
     Option::deserialize(from).map_err(|_| serde::de::Error::custom(rule))
 }

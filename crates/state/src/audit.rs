@@ -47,7 +47,13 @@ pub(super) fn describe(change: &Change) -> (AuditAction, String) {
     match change {
         Change::Deploy { percent: 100, .. } => (AuditAction::Deploy, String::new()),
         Change::Deploy { percent, .. } => (AuditAction::Deploy, format!("canary at {percent}%")),
-        Change::Restore(it) => {
+        Change::BeginRestore(it) => {
+            let erased = if it.replaces { ", in place of its data and history" } else { "" };
+            let held = if it.holds { ", on hold" } else { "" };
+            (AuditAction::Deploy, format!("began from a backup{erased}{held}"))
+        }
+        Change::FinishRestore(_) => (AuditAction::Deploy, "from a backup".into()),
+        Change::Restore0_6(it) => {
             let erased = if it.erases { ", in place of its data" } else { "" };
             let held = if it.holds { ", on hold" } else { "" };
             (AuditAction::Deploy, format!("from a backup{erased}{held}"))

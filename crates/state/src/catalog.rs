@@ -16,11 +16,12 @@ use super::former_callers::FormerCallers;
 use super::legacy::Rules;
 use super::recovery::Resumed;
 use super::rows::{self, DiskError, Key, Rows, RowsMut, Space};
-use super::{MissingStandings, ShardResponse, Standing, audit, secrets};
+use super::{Life, MissingStandings, ShardResponse, Standing, audit, secrets};
 
 /// No generation is newer.
 pub(super) const NEWEST: Generation = Generation(u64::MAX);
 
+/// In its row, the service's [`Life`] follows it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StoredGeneration {
     pub record: Arc<GenerationRecord>,
@@ -28,10 +29,11 @@ pub struct StoredGeneration {
     pub index: u64,
 }
 
-/// A service's newest generation, and whose it is.
+/// A service's newest generation, its life, and whose it is.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Route {
     pub record: GenerationRecord,
+    pub life: Life,
     pub ownership: Ownership,
     /// The number of its tenant's last order, which is the same in every shard.
     pub order: u64,
@@ -47,13 +49,30 @@ impl std::ops::Deref for Route {
 }
 
 impl Route {
-    pub(super) fn new(record: Arc<GenerationRecord>, standing: Standing) -> Arc<Route> {
+    pub(super) fn new(record: Arc<GenerationRecord>, life: Life, standing: Standing) -> Arc<Route> {
         Arc::new(Route {
             record: Arc::unwrap_or_clone(record),
+            life,
             ownership: standing.ownership(),
             order: standing.number,
             former_callers: None,
         })
+    }
+
+    /// Calls and sockets of generations up to this were an earlier service's, or an earlier owner's.
+    pub fn floor(&self) -> Generation {
+        self.life.floor.max(self.ownership.floor)
+    }
+
+    /// Whatever its tenant's standing, but not an earlier owner's.
+    pub(super) fn load(
+        rows: &impl Rows,
+        service: &ServiceId,
+    ) -> Result<Option<Arc<Route>>, DiskError> {
+        let (standing, (record, life)) =
+            (Standing::load(rows, &service.tenant)?, Life::load(rows, service)?);
+        let record = record.filter(|it| !standing.ownership().came_after(it.generation));
+        Ok(record.map(|it| Route::new(it, life, standing)))
     }
 
     pub(super) fn query(rows: &impl Rows, service: &ServiceId) -> Result<ShardResponse, DiskError> {
@@ -62,7 +81,8 @@ impl Route {
         Ok(match unknown.or(standing.refusal(&service.tenant)) {
             Some(refusal) => ShardResponse::Rejected(refusal),
             None => {
-                let mut route = current(rows, service)?.map(|it| Route::new(it, standing));
+                let (record, life) = Life::load(rows, service)?;
+                let mut route = record.map(|it| Route::new(it, life, standing));
                 if let Some(route) = route.as_mut().filter(|it| it.generation > Generation(1)) {
                     Arc::make_mut(route).former_callers = FormerCallers::limits(rows, service)?;
                 }
@@ -199,12 +219,15 @@ pub(super) fn services(
 pub(super) fn store(
     rows: &mut impl RowsMut,
     clock: &mut GroupClock,
-    (service, stored): (&ServiceId, StoredGeneration),
+    (service, stored, life): (&ServiceId, StoredGeneration, Option<Life>),
     history_generations: u32,
     rules: Rules,
 ) -> Result<Vec<StoredGeneration>, DiskError> {
     let GenerationRecord { generation, created_unix_ms, .. } = *stored.record;
-    generation_key(service, generation).put(rows, &stored)?;
+    match &life {
+        Some(life) => generation_key(service, generation).put(rows, &(&stored, life))?,
+        None => generation_key(service, generation).put(rows, &stored)?,
+    }
 
     // All beyond the bound go at once, because a rollback must find no hole in the history.
     let kept = history_generations.max(1);
@@ -221,7 +244,7 @@ pub(super) fn store(
     secrets::retire(rows, (service, &stored.record), dropped.iter().map(|it| &*it.record), rules)?;
 
     let listing = Key::new(Space::Listing).service(service);
-    if stored.record.release.is_none() {
+    if !life.map_or(stored.record.release.is_some(), |it| it.exists()) {
         return rows.delete(&listing.0).map(|()| dropped);
     }
     let name = service.service.clone();

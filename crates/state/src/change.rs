@@ -2,33 +2,36 @@
 //!
 //! Everything is decided before a row is written, so a rejected change leaves nothing.
 
+mod plan;
+
 use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use torpor_model::api::Change;
-use torpor_model::tenant::{Holdings, Quotas, TenantState, TokenId, check_ceilings};
-use torpor_model::{
-    Canary, Cause, Code, Digest, Generation, GenerationRecord, Problem, Release, Revision,
-    ServiceId, Size,
-};
+use torpor_model::tenant::{Holdings, Quotas, TokenId, check_ceilings};
+use torpor_model::{Code, Digest, Generation, Problem, Release, ServiceId};
 
+pub(crate) use self::plan::{Data, Plan};
 use super::catalog::{self, Route, StoredGeneration, generation_key};
-use super::domains::retirement::{self, Retirement};
+use super::domains::retirement::Retirement;
 use super::expiry::GroupClock;
-use super::legacy::{Rules, migration};
+use super::legacy::Rules;
 use super::once::{Trace, used_by_earlier_owner};
-use super::recovery::Resumed;
 use super::rows::{self, DiskError, Key, Rows, RowsMut, Space, Stop};
 use super::storage::{self, ROW_OVERHEAD_BYTES};
 use super::{
-    MissingStandings, ShardResponse, Standing, audit, code, files, images, key_value, rollback,
+    Life, LogSegments, Point, ShardResponse, Standing, audit, code, images, key_value, rollback,
     secrets,
 };
+use crate::disk::LogPosition;
 use crate::planted::{Bug, Planted};
 
 /// With its author, and the index that its generation also has.
 const RECEIPT_BYTES_MAX: usize = 72;
+
+/// The rules of the earlier release that logged a change, if one did.
+pub(crate) type Legacy = Option<Rules>;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ChangeCommand {
@@ -69,42 +72,35 @@ impl ChangeCommand {
         self,
         rows: &mut impl RowsMut,
         clock: &mut GroupClock,
-        index: u64,
-        rules: Rules,
+        position: LogPosition,
+        legacy: Legacy,
         planted: Planted,
     ) -> Result<Changed, DiskError> {
         if let Some(found) = self.replay(rows)? {
             return Ok((found, None));
         }
-        let record = match Stop::settle(self.next_generation(rows, rules, planted))? {
-            Ok(record) => Arc::new(record),
+        let point = Point { segment: LogSegments::load(rows)?.current, position };
+        let plan = match Stop::settle(self.prepared_plan(rows, point, legacy, planted))? {
+            Ok(plan) => plan,
             Err(problem) => return Ok((ShardResponse::Rejected(problem), None)),
         };
-        let (service, generation) = (&self.service, record.generation);
+        let (rules, index) = (legacy.unwrap_or(Rules::Current), position.index);
+        let (service, generation, record) =
+            (&self.service, plan.record.generation, Arc::new(plan.record));
         let missing_secrets = rollback::missing_secrets(rows, service, &record)?;
-        let keeps_data = rules >= Rules::V0_4 && !planted.has(Bug::DeleteErasesData);
-        match self.change {
-            Change::Delete if keeps_data => key_value::keep(rows, service, generation)?,
-            Change::Delete | Change::Purge if rules != Rules::V0_1 => {
-                key_value::erase(rows, clock, service, generation, rules)?
-            }
-            _ if self.erases()
-                || (self.change.is_deploy() && key_value::is_kept(rows, service)?) =>
-            {
-                key_value::erase(rows, clock, service, generation, rules)?
-            }
-            _ => {}
+        match plan.data {
+            Data::Leave => {}
+            Data::Fence => key_value::fence(rows, service, generation)?,
+            Data::Erase => key_value::erase(rows, clock, service, generation, rules)?,
         }
-        if record.release.is_none() {
+        if plan.retires_domains {
             Retirement { service: service.clone(), generation }.begin(rows)?;
         }
-        let stored = StoredGeneration { record: record.clone(), index };
-        let kept = self.change.restoration().map_or(self.history_generations, |_| 1);
-        let dropped = catalog::store(rows, clock, (service, stored), kept, rules)?;
-        if let Some(it) = self.change.restoration() {
-            secrets::add_former(rows, service, &it.former_secrets)?;
-        }
-        code::changed(rows, service, &record, &dropped, clock.now)?;
+        let stored = (service, StoredGeneration { record: record.clone(), index }, plan.life);
+        let dropped = catalog::store(rows, clock, stored, plan.history_generations, rules)?;
+        secrets::add_former(rows, service, &plan.former_secrets)?;
+        let (_, life) = Life::load(rows, service)?;
+        code::changed(rows, service, (&record, &life), &dropped, clock.now)?;
         if rules == Rules::Current {
             storage::charge_schedules(rows, service, &record)?;
         }
@@ -121,7 +117,7 @@ impl ChangeCommand {
             audit::record_change(rows, (service, &record, index), self.author, deed)?;
         }
         let found = ShardResponse::Changed { generation, replayed: false, missing_secrets };
-        let route = Route::new(record, Standing::load(rows, &service.tenant)?);
+        let route = Route::new(record, life, Standing::load(rows, &service.tenant)?);
         Ok((found, Some((self.service, route))))
     }
 
@@ -146,10 +142,6 @@ impl ChangeCommand {
         Ok(Some(ShardResponse::Changed { generation: made, replayed: true, missing_secrets }))
     }
 
-    fn erases(&self) -> bool {
-        self.change.restoration().is_some_and(|it| it.erases)
-    }
-
     fn digest(&self) -> Digest {
         Digest::of(&rows::encode(&self.change.identity()))
     }
@@ -162,7 +154,7 @@ impl ChangeCommand {
     pub(super) fn growth(
         &self,
         rows: &impl Rows,
-        rules: Rules,
+        legacy: Legacy,
     ) -> Result<ShardResponse, DiskError> {
         if self.lost_its_receipt(rows)? {
             return Ok(ShardResponse::Rejected(used_by_earlier_owner()));
@@ -170,25 +162,20 @@ impl ChangeCommand {
         if self.replay(rows)?.is_some() {
             return Ok(ShardResponse::Growth { growth: Holdings::default(), is_deploy: false });
         }
-        let next = match Stop::settle(self.next_generation(rows, rules, Planted::default()))? {
-            Ok(next) => next,
+        let plan = match self.forecast(rows, legacy)? {
+            Ok(plan) => plan,
             Err(problem) => return Ok(ShardResponse::Rejected(problem)),
         };
-        let current = catalog::current(rows, &self.service)?;
-        let exists = current.is_some_and(|current| current.release.is_some());
-        let services = u64::from(next.release.is_some() && !exists);
-        let is_deploy = self.change.is_deploy();
-        let mut storage_bytes = if is_deploy { self.bytes_stored(&next) } else { 0 };
-        if is_deploy && rules == Rules::Current {
-            storage_bytes += storage::schedules_growth(rows, &self.service, &next)?;
+        let mut storage_bytes = if plan.brings_bytes { self.bytes_stored(&plan) } else { 0 };
+        if plan.brings_bytes && legacy.is_none_or(|it| it == Rules::Current) {
+            storage_bytes += storage::schedules_growth(rows, &self.service, &plan.record)?;
         }
-        if self.erases()
-            || (is_deploy && rules != Rules::Current && key_value::is_kept(rows, &self.service)?)
-        {
+        if plan.frees_data {
             storage_bytes =
                 storage_bytes.saturating_sub(key_value::stored_bytes(rows, &self.service)?);
         }
-        Ok(ShardResponse::Growth { growth: Holdings { services, storage_bytes }, is_deploy })
+        let growth = Holdings { services: plan.adds_service.into(), storage_bytes };
+        Ok(ShardResponse::Growth { growth, is_deploy: self.change.is_deploy() })
     }
 
     /// As `growth`, unless a revision that it brings into use has limits above the ceilings among `quotas`.
@@ -196,9 +183,10 @@ impl ChangeCommand {
         &self,
         rows: &impl Rows,
         quotas: &Quotas,
+        legacy: Legacy,
     ) -> Result<ShardResponse, DiskError> {
         let is_new = self.replay(rows)?.is_none();
-        let next = Stop::settle(self.next_generation(rows, Rules::Current, Planted::default()))?;
+        let next = self.forecast(rows, legacy)?.map(|plan| plan.record);
         let current = catalog::current(rows, &self.service)?;
         let has_canary = current.iter().flat_map(|it| &it.release).any(|it| it.canary.is_some());
         let brought: Vec<_> = match (&self.change, &next) {
@@ -209,190 +197,53 @@ impl ChangeCommand {
             _ => Vec::new(),
         };
         match brought.iter().try_for_each(|it| check_ceilings(&it.limits, quotas)) {
-            Ok(()) => self.growth(rows, Rules::Current),
+            Ok(()) => self.growth(rows, legacy),
             Err(cause) => Ok(ShardResponse::Rejected(Code::QuotaExceeded.because(cause))),
         }
     }
 
     /// What the generation and its receipt will be charged, or a little more.
-    fn bytes_stored(&self, made: &GenerationRecord) -> u64 {
+    fn bytes_stored(&self, Plan { record, life, former_secrets, .. }: &Plan) -> u64 {
         let keys =
-            generation_key(&self.service, made.generation).0.len() + self.receipt_key().0.len();
-        let former = self.change.restoration().map_or(0, |it| it.former_secrets.bytes());
-        (keys + crate::size_of(made) + former + RECEIPT_BYTES_MAX) as u64 + 2 * ROW_OVERHEAD_BYTES
+            generation_key(&self.service, record.generation).0.len() + self.receipt_key().0.len();
+        let values = crate::size_of(record) + life.as_ref().map_or(0, crate::size_of);
+        (keys + values + former_secrets.bytes() + RECEIPT_BYTES_MAX) as u64 + 2 * ROW_OVERHEAD_BYTES
     }
 
     /// The recipe of an image that it lacks.
     pub(super) fn recipe(&self, rows: &impl Rows) -> Result<ShardResponse, DiskError> {
-        let next = self.unprepared_generation(rows, Rules::Current, Planted::default());
-        let missing = Stop::settle(next.and_then(|it| images::missing(rows, &self.service, &it)))?;
+        let plan = self.plan(rows, Point::default(), Planted::default());
+        let missing = plan.and_then(|it| images::missing(rows, &self.service, &it.record));
         // Any other obstacle is for the change itself to meet, which may have been made meanwhile.
-        Ok(missing
+        Ok(Stop::settle(missing)?
             .ok()
             .flatten()
             .map_or(ShardResponse::Nothing, |it| ShardResponse::Recipe(it.into())))
     }
 
-    fn next_generation(
+    /// Its plan, if it were made now.
+    fn forecast(
         &self,
         rows: &impl Rows,
-        rules: Rules,
+        legacy: Legacy,
+    ) -> Result<Result<Plan, Problem>, DiskError> {
+        Stop::settle(self.prepared_plan(rows, Point::NOWHERE, legacy, Planted::default()))
+    }
+
+    fn prepared_plan(
+        &self,
+        rows: &impl Rows,
+        point: Point,
+        legacy: Legacy,
         planted: Planted,
-    ) -> Result<GenerationRecord, Stop> {
-        let next = self.unprepared_generation(rows, rules, planted)?;
-        match images::missing(rows, &self.service, &next)? {
+    ) -> Result<Plan, Stop> {
+        let plan = match legacy {
+            Some(rules) => self.legacy_plan(rows, rules)?,
+            None => self.plan(rows, point, planted)?,
+        };
+        match images::missing(rows, &self.service, &plan.record)? {
             Some(_) if !planted.has(Bug::ChangeWithoutImage) => Err(images::unprepared().into()),
-            _ => Ok(next),
+            _ => Ok(plan),
         }
     }
-
-    fn unprepared_generation(
-        &self,
-        rows: &impl Rows,
-        rules: Rules,
-        planted: Planted,
-    ) -> Result<GenerationRecord, Stop> {
-        let service = &self.service;
-        MissingStandings::refusal(rows, &service.tenant, Code::ShardUnavailable)?
-            .or(MissingStandings::refusal_of_change(rows)?)
-            .map_or(Ok(()), Err)?;
-        let standing = Standing::load(rows, &service.tenant)?;
-        // A tenant that is stopped must not erase the evidence.
-        let gives_up = match self.change {
-            Change::Delete | Change::Hold { .. } => true,
-            Change::Purge => self.author.is_none() || !migration::has_begun(rows)?,
-            _ => false,
-        };
-        if let Some(refusal) = standing.refusal(&service.tenant)
-            && !(gives_up && standing.state == TenantState::Suspended)
-        {
-            return Err(refusal.into());
-        }
-        let current = catalog::current(rows, service)?;
-        let restoration = self.change.restoration();
-        if !((gives_up || restoration.is_some()) && self.author.is_none()) {
-            current.as_ref().and_then(|it| it.cause.refusal(service)).map_or(Ok(()), Err)?;
-        }
-        let number = current.as_ref().map_or(Generation(0), |current| current.generation);
-        let live = current.as_ref().and_then(|current| current.release.as_ref());
-        if let Some(expected) = self.if_generation
-            && expected != number
-            && (expected != Generation(0) || live.is_some())
-        {
-            let detail = format_args!("{service} is at generation {number}, not {expected}");
-            return Err(Code::GenerationMismatch.because(detail).into());
-        }
-        if current.is_none() && !self.change.is_deploy() {
-            return Err(super::not_found(service).into());
-        }
-        let (mut cause, mut release) = self.next_release(rows, live, rules, planted)?;
-        let is_held = current.as_ref().is_some_and(|it| it.cause == Cause::Hold);
-        if restoration.is_some_and(|it| it.holds || is_held) {
-            cause = Cause::Hold;
-        }
-        if live.is_none()
-            && release.is_some()
-            && current.is_some()
-            && retirement::is_pending(rows, service)?
-            && !planted.has(Bug::ReturnBeforeRetirement)
-        {
-            return Err(Retirement::refusal(service).into());
-        }
-        if self.change.is_deploy() && !self.erases() && rules == Rules::Current {
-            key_value::protect(rows, service, "a deploy")?;
-        }
-        if let Some(release) = &mut release {
-            // A recovery may have found no copy of the old code.
-            if let Cause::RollbackTo(_) = cause {
-                release.revisions().try_for_each(|revision| self.check_code(rows, revision))?;
-            }
-            if rules >= Rules::V0_4
-                && self.change.goes_back_with_present_secrets()
-                && !planted.has(Bug::RollbackRevivesSecrets)
-            {
-                rollback::keep_secrets(rows, service, release)?;
-            }
-            images::name_all(rows, service, release, planted)?;
-        }
-        let floor = if planted.has(Bug::NoGenerationFloor) {
-            number
-        } else {
-            standing.last_given(rows, &service.tenant)?
-        };
-        // Nobody looks for the former secrets of a service that still has its first generation.
-        let has_past = restoration.is_some_and(|it| !it.former_secrets.is_empty());
-        let floor = floor.max(Generation(has_past.into()));
-        let generation = number.max(Resumed::load(rows)?.generation).max(floor).next();
-        let created_unix_ms = self.unix_ms;
-        Ok(GenerationRecord { generation, cause, created_unix_ms, release })
-    }
-
-    fn next_release(
-        &self,
-        rows: &impl Rows,
-        live: Option<&Release>,
-        rules: Rules,
-        planted: Planted,
-    ) -> Result<(Cause, Option<Release>), Stop> {
-        let service = &self.service;
-        let existing = live.ok_or_else(|| super::not_found(service));
-        let (cause, release) = match &self.change {
-            Change::Deploy { revision, percent } => {
-                self.check_code(rows, revision)?;
-                (Cause::Deploy, weigh(existing, &secrets::inherit(revision, live)?, *percent)?)
-            }
-            Change::Restore(it) => {
-                it.release.revisions().try_for_each(|revision| self.check_code(rows, revision))?;
-                (Cause::Deploy, it.release.clone())
-            }
-            Change::Rollout { percent } => {
-                let live = existing?;
-                let no_canary = || Code::Conflict.because(format_args!("{service} has no canary"));
-                let canary = live.canary.as_ref().ok_or_else(no_canary)?;
-                (Cause::Rollout, weigh(Ok(live), &canary.revision, *percent)?)
-            }
-            Change::Secret { name, value } => {
-                (Cause::Secret, secrets::change(existing?, name, value.as_ref())?)
-            }
-            Change::Rollback { to } | Change::RollbackWithSecrets { to } => {
-                rollback::to_generation(rows, service, *to)?
-            }
-            Change::RollbackToPrevious { .. } => {
-                rollback::to_previous(rows, service, live, rules, planted)?
-            }
-            Change::Hold { is_on } => {
-                (if *is_on { Cause::Hold } else { Cause::LiftHold }, existing?.clone())
-            }
-            Change::Purge if key_value::is_kept(rows, service)? => {
-                return Ok((Cause::Delete, None));
-            }
-            Change::Delete | Change::Purge => return Ok(existing.map(|_| (Cause::Delete, None))?),
-        };
-        Ok((cause, Some(release)))
-    }
-
-    /// A generation may name only code that is durable, and that can start within its limits.
-    fn check_code(&self, rows: &impl Rows, revision: &Revision) -> Result<(), Stop> {
-        for route in &revision.routes {
-            let (component, facts) =
-                (route.component, files::facts_for(rows, &self.service, route)?);
-            let (needed, limit) = (Size(facts.memory_bytes_min), revision.limits.memory);
-            if needed > limit {
-                let detail = format_args!(
-                    "{component} needs {needed} to start, but limits.memory is {limit}"
-                );
-                return Err(Code::InvalidComponent.because(detail).into());
-            }
-        }
-        Ok(())
-    }
-}
-
-/// Gives `percent` of the calls to `new`, and the rest to the stable revision of `live`.
-fn weigh(live: Result<&Release, Problem>, new: &Revision, percent: u8) -> Result<Release, Problem> {
-    if percent >= 100 {
-        return Ok(Release { stable: new.clone(), canary: None });
-    }
-    let canary = (percent > 0).then(|| Canary { percent, revision: new.clone() });
-    Ok(Release { stable: live?.stable.clone(), canary })
 }

@@ -18,7 +18,7 @@ use super::expiry::{GroupClock, GroupTime};
 use super::files::{self, Ties};
 use super::legacy::Rules;
 use super::rows::{self, DiskError, Key, Row, Rows, RowsMut, Space, Stop};
-use super::{ShardResponse, Standing, images, key_value};
+use super::{Life, ShardResponse, Standing, images, key_value};
 use crate::map::Hash;
 use crate::planted::{Bug, Planted};
 
@@ -229,7 +229,7 @@ pub(super) fn not_uploaded(service: &ServiceId, component: Digest) -> torpor_mod
 pub(super) fn changed(
     rows: &mut impl RowsMut,
     service: &ServiceId,
-    made: &GenerationRecord,
+    (made, life): (&GenerationRecord, &Life),
     dropped: &[catalog::StoredGeneration],
     now: GroupTime,
 ) -> Result<(), DiskError> {
@@ -239,7 +239,7 @@ pub(super) fn changed(
     for component in dropped.iter().flat_map(|stored| components(&stored.record)) {
         note(rows, service, Some(component), now)?;
     }
-    if made.release.is_none() {
+    if !life.exists() {
         return note(rows, service, None, now);
     }
     components(made).try_for_each(|it| rows.delete(&unused_key(service, Some(it)).0))
@@ -316,7 +316,7 @@ fn review_page(
 }
 
 fn is_deleted(rows: &impl Rows, service: &ServiceId) -> Result<bool, DiskError> {
-    Ok(catalog::current(rows, service)?.is_some_and(|current| current.release.is_none()))
+    Life::load(rows, service).map(|(current, life)| current.is_some() && !life.exists())
 }
 
 /// The components that a service's history names.
@@ -365,6 +365,8 @@ pub(super) fn drop_history(
     }
     if key_value::is_kept(rows, service)?
         && let [only] = &catalog::generations(rows, service, catalog::NEWEST, 2)?[..]
+        // The records of ended jobs stand for their keys, and expire by themselves.
+        && (key_value::has_data(rows, service)? || Life::stored(rows, service)?.is_none())
     {
         key_value::erase(rows, clock, service, only.record.generation, rules)?;
     }

@@ -191,7 +191,20 @@ impl Command {
                 };
                 Description::of_service(&write.access.service, Fence::Write, Barrier::None, cost)
             }
-            Command::Change(change) | Command::Change0_4(change) => describe_change(change),
+            Command::Change(change) | Command::Change0_6(change) | Command::Change0_4(change) => {
+                describe_change(change)
+            }
+            Command::UndoWrites(service, _) => {
+                Description::of_upkeep(Home::Group, Barrier::Service(service))
+            }
+            Command::RestoreOutcome(it) => Description {
+                tenant: Some(&it.service.tenant),
+                home: Home::Call(&it.service, &it.saved.key),
+                fence: Fence::None,
+                barrier: Barrier::None,
+                // Its key must not run again for want of room.
+                cost: Cost { bytes: Some(&it.saved), growth: Growth::Admitted, ..Cost::SLIGHT },
+            },
             Command::Prune(prune) => {
                 let cost = Cost { work: Work::History, ..Cost::SLIGHT };
                 let barrier = Barrier::Service(&prune.service);
@@ -251,8 +264,12 @@ impl Command {
 
 fn describe_change(ChangeCommand { service, change, .. }: &ChangeCommand) -> Description<'_> {
     let (growth, reporter, work) = match change {
-        Change::Deploy { .. } => (Growth::Admitted, Reporter::Sender, Work::Much),
-        Change::Restore(_) => (Growth::Admitted, Reporter::Sender, Work::History),
+        Change::Deploy { .. } | Change::FinishRestore(_) => {
+            (Growth::Admitted, Reporter::Sender, Work::Much)
+        }
+        Change::BeginRestore(_) | Change::Restore0_6(_) => {
+            (Growth::Admitted, Reporter::Sender, Work::History)
+        }
         Change::Delete | Change::Purge | Change::Hold { .. } => {
             (Growth::Admitted, Reporter::Leader, Work::Much)
         }
@@ -292,7 +309,8 @@ fn describe_domain(command: &DomainCommand) -> Description<'_> {
         DomainCommand::Open(service) => {
             (&service.tenant, Home::Service(service), Barrier::Service(service), Cost::SLIGHT)
         }
-        DomainCommand::Bind { host, binding, .. } => {
+        DomainCommand::Bind { host, binding, .. }
+        | DomainCommand::BindIfFree { host, binding, .. } => {
             // It may count all receipts of its name.
             let cost = Cost { growth: Growth::OfRequest, work: Work::Much, ..Cost::SLIGHT };
             (&binding.service.tenant, Home::Host(host), Barrier::None, cost)

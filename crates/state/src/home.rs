@@ -19,6 +19,7 @@ impl Query {
             Query::Generations { service, .. }
             | Query::FormerSecrets { service }
             | Query::Route { service }
+            | Query::Life { service }
             | Query::Code { service, .. }
             | Query::Writes { service, .. }
             | Query::Schedules { service } => Hash::of_service(service),

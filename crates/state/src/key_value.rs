@@ -1,7 +1,7 @@
 //! A service's key-value data, in its own shard.
 //!
 //! Values lie under the epoch of their [`Account`]. Activations from before the epoch, or from
-//! before a later delete, are fenced.
+//! before a later delete or restore, are fenced.
 //!
 //! A deleted service keeps its data for as long as a rollback can bring it back. Only a purge
 //! erases it, or the end of the time for which its history is kept.
@@ -96,9 +96,8 @@ impl Access {
     fn open(&self, rows: &impl Rows, present: Present) -> Result<Store<'_>, Stop> {
         erased::check(rows, &self.service.tenant, self.generation)?;
         let account = Account::load(rows, &self.service)?;
-        if self.generation < account.deleted.unwrap_or(account.epoch) {
-            let detail = format_args!("{} was deleted while this call ran", self.service);
-            return Err(Code::ServiceNotFound.because(detail).into());
+        if self.generation < account.first_allowed() {
+            return Err(crate::outlived(&self.service).into());
         }
         Ok(Store::new(&self.service, &self.call.store, account, present))
     }
@@ -259,13 +258,19 @@ impl KeyValueCommand {
 
 /// Whether the service is deleted, and its stores are kept for a rollback.
 pub(super) fn is_kept(rows: &impl Rows, service: &ServiceId) -> Result<bool, DiskError> {
-    let Some(deleted) = Account::load(rows, service)?.deleted else { return Ok(false) };
-    Ok(catalog::current(rows, service)?.is_some_and(|newest| newest.generation == deleted))
+    let Some(fence) = Account::load(rows, service)?.fence else { return Ok(false) };
+    let newest = catalog::current(rows, service)?;
+    Ok(newest.is_some_and(|it| it.generation == fence && it.release.is_none()))
+}
+
+/// Whether it has any key, or any job that has not ended.
+pub(super) fn has_data(rows: &impl Rows, service: &ServiceId) -> Result<bool, DiskError> {
+    Ok(stored_bytes(rows, service)? > jobs::ended_bytes(rows, service)?)
 }
 
 /// Rejects a `deed` that would put a deleted service's keys beyond the reach of a rollback.
 pub(super) fn protect(rows: &impl Rows, service: &ServiceId, deed: &str) -> Result<(), Stop> {
-    match stored_bytes(rows, service)? > jobs::ended_bytes(rows, service)? && is_kept(rows, service)? {
+    match has_data(rows, service)? && is_kept(rows, service)? {
         false => Ok(()),
         true => Err(Stop::from(Code::Conflict.because(format_args!(
             "{service} is deleted, and {deed} would erase its key-value data or its jobs; first bring it back with \
@@ -274,13 +279,13 @@ pub(super) fn protect(rows: &impl Rows, service: &ServiceId, deed: &str) -> Resu
     }
 }
 
-/// Keeps the data over the generation `deleted`, and away from the activations before it.
-pub(super) fn keep(
+/// Keeps the data over this generation, and away from all before it.
+pub(super) fn fence(
     rows: &mut impl RowsMut,
     service: &ServiceId,
-    deleted: Generation,
+    generation: Generation,
 ) -> Result<(), DiskError> {
-    Account { deleted: Some(deleted), ..Account::load(rows, service)? }.store(rows, service)
+    Account { fence: Some(generation), ..Account::load(rows, service)? }.store(rows, service)
 }
 
 /// The row of a service whose values before this epoch are to be freed. After it may come the key that

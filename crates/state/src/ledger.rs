@@ -18,7 +18,7 @@ use torpor_model::{CallKey, Code, Generation, Outcome, OutcomeKind, Problem, Ser
 use super::expiry::{self, GroupClock, GroupTime};
 use super::rows::{self, DiskError, Key, Rows, RowsMut, Space, Stop};
 use super::tenants::erased;
-use super::{MissingStandings, ShardResponse, Standing, Wrote};
+use super::{MissingStandings, ShardResponse, Standing, Wrote, restored_keys};
 use crate::Incarnation;
 use crate::map::Hash;
 use crate::planted::{Bug, Planted};
@@ -181,7 +181,7 @@ pub(super) fn find(
         Some(stored) if !is_earlier_owners(rows, service, &stored)? => {
             match MissingStandings::refusal(rows, &service.tenant, Code::ShardUnavailable)? {
                 Some(refusal) => Ok(ShardResponse::Rejected(refusal)),
-                None => within(&stored, bytes_max),
+                None => within(rows, &stored, bytes_max),
             }
         }
         _ => Ok(ShardResponse::Nothing),
@@ -205,18 +205,12 @@ pub fn not_erased_yet() -> Problem {
 }
 
 /// A stored record, or else its size.
-fn within(stored: &[u8], bytes_max: usize) -> Result<ShardResponse, DiskError> {
-    match stored.len() {
-        bytes if bytes > bytes_max => Ok(ShardResponse::Larger { bytes }),
-        _ => rows::decode_extended(stored).map(|(record, wrote)| found(record, wrote)),
+fn within(rows: &impl Rows, stored: &[u8], bytes_max: usize) -> Result<ShardResponse, DiskError> {
+    if stored.len() > bytes_max {
+        return Ok(ShardResponse::Larger { bytes: stored.len() });
     }
-}
-
-fn found(record: CallRecord, wrote: Option<Wrote>) -> ShardResponse {
-    match wrote {
-        None => ShardResponse::Call(record),
-        Some(wrote) => ShardResponse::CallThatWrote(record, Box::new(wrote)),
-    }
+    let (record, wrote) = rows::decode_extended(stored)?;
+    restored_keys::judge(rows, record, wrote)
 }
 
 impl Begin {
@@ -231,7 +225,7 @@ impl Begin {
             Some(stored) if is_earlier_owners(rows, &self.service, &stored)? => {
                 return Ok(ShardResponse::Rejected(not_erased_yet()));
             }
-            Some(stored) => return within(&stored, bytes_max),
+            Some(stored) => return within(rows, &stored, bytes_max),
             None => {}
         }
         if let Err(problem) =
@@ -273,7 +267,7 @@ impl Finish {
         let mut record: CallRecord = rows::decode(&claim)?;
         let open = record.recorded.is_none() || planted.has(Bug::FinishOverwrites);
         if !open || record.token != self.token {
-            return within(&claim, bytes_max);
+            return within(rows, &claim, bytes_max);
         }
         if self.recorded.outcome.kind() == OutcomeKind::Undecided {
             return expiry::forget_now(rows, &key, record.kept_until)
@@ -291,7 +285,7 @@ impl Finish {
                 clock.keep_instead(rows, key, before, &(&record, wrote), until, account)?
             }
         }
-        Ok(found(record, wrote))
+        restored_keys::judge(rows, record, wrote)
     }
 }
 

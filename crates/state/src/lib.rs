@@ -26,6 +26,7 @@ pub mod jobs;
 mod key_value;
 mod ledger;
 mod legacy;
+mod life;
 mod limit;
 pub mod map;
 mod once;
@@ -33,6 +34,7 @@ pub mod placement;
 pub mod planted;
 mod prune;
 mod recovery;
+mod restored_keys;
 mod rollback;
 pub mod room;
 mod rows;
@@ -87,12 +89,14 @@ use self::legacy::Rules;
 pub use self::legacy::{
     AnonymousChange, AnonymousPrune, MigrationCommand, MigrationStage, UnsealedDeletion,
 };
+pub use self::life::{Filling, Life, State};
 use self::limit::Held;
 pub use self::limit::{Limit, UploadQuery};
 pub use self::placement::StepKey;
 use self::placement::{Learned, PlacementCommand};
 pub use self::prune::PruneCommand;
 pub use self::recovery::{RecoveryCommand, restore_row};
+pub use self::restored_keys::{RestoreOutcome, SavedOutcome, Undone};
 pub use self::rows::{DiskError, Row, Rows, RowsMut, code_named_by, encode_onto};
 use self::rows::{Key, Space};
 use self::schedules::{Due, Outlook, Place, ScheduleCommand};
@@ -165,7 +169,8 @@ pub enum Command {
     Recovery(RecoveryCommand),
     Change0_4(ChangeCommand),
     Prune0_4(AnonymousPrune),
-    Change(ChangeCommand),
+    /// Written up to release 0.6.0.
+    Change0_6(ChangeCommand),
     /// Forgets records whose time is up, and frees erased data.
     Sweep,
     Prune(PruneCommand),
@@ -184,6 +189,10 @@ pub enum Command {
     Jobs(jobs::JobsCommand),
     RaiseChannelEpoch,
     KeyValue(KeyValueCommand),
+    Change(ChangeCommand),
+    /// It goes to every shard.
+    UndoWrites(ServiceId, Undone),
+    RestoreOutcome(Box<RestoreOutcome>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -296,6 +305,10 @@ pub enum Query {
     FormerSecrets {
         service: ServiceId,
     },
+    /// Gets `Route`, also while its tenant is suspended.
+    Life {
+        service: ServiceId,
+    },
 }
 
 /// What a query found, or what a command left behind.
@@ -386,6 +399,8 @@ pub struct Applied {
     pub found: ShardResponse,
     /// The service whose route this entry changed, and its new generation.
     pub route: Option<(ServiceId, Arc<Route>)>,
+    /// It has changed what recorded keys answer, which replicas replay under their route leases.
+    pub undoes_writes: bool,
     /// The longest `timeout` of the generation before that one.
     pub earlier_timeout: Option<Duration>,
     pub standing: Option<Box<NewStanding>>,
@@ -419,7 +434,7 @@ pub struct Applied {
 
 impl Applied {
     pub fn changes_routes(&self) -> bool {
-        self.route.is_some() || self.standing.is_some()
+        self.route.is_some() || self.standing.is_some() || self.undoes_writes
     }
 }
 
@@ -473,16 +488,18 @@ pub fn apply(
         || matches!(command, Command::Migration(MigrationCommand::Walk | MigrationCommand::Finish));
     let concerns_channels = entry.data.is_empty() || command == Command::RaiseChannelEpoch;
     let late_repeat = match (&command, terms) {
-        (Command::Change(change), Some(terms)) => {
+        (Command::Change(change) | Command::Change0_6(change), Some(terms)) => {
             change.rejection_as_repeat(rows, clock.now, terms.premise.age())?
         }
         _ => None,
     };
-    let mut change = |command: ChangeCommand, rules| -> Result<ShardResponse, DiskError> {
+    let (legacy, undoes_writes) =
+        (command.legacy_change(), matches!(command, Command::UndoWrites(..)));
+    let mut change = |command: ChangeCommand| -> Result<ShardResponse, DiskError> {
         let earlier = catalog::current(rows, &command.service)?;
         earlier_timeout = earlier.as_ref().and_then(|it| it.longest_timeout());
         let found;
-        (found, route) = command.apply(rows, &mut clock, entry.position.index, rules, planted)?;
+        (found, route) = command.apply(rows, &mut clock, entry.position, legacy, planted)?;
         if let (Some(earlier), Some((service, route)), Some(_)) = (earlier, &mut route, terms) {
             FormerCallers::replace(rows, &mut clock, service, [&earlier, route])?;
             Arc::make_mut(route).former_callers = FormerCallers::limits(rows, service)?;
@@ -511,11 +528,14 @@ pub fn apply(
         Command::Sweep => sweep(rows, &mut clock, Rules::Current)?,
         Command::PublishMap(map) => put_new(rows, Key::new(Space::Map), &map)?,
         Command::Code(command) => command.apply(rows, &mut clock, entry.position.index, planted)?,
-        Command::AnonymousChange(command) => change(command.into(), Rules::V0_1)?,
-        Command::Change0_3(command) => change(command, Rules::V0_3)?,
-        Command::Change0_4(command) => change(command, Rules::V0_4)?,
-        Command::Change(_) if let Some(problem) = late_repeat => ShardResponse::Rejected(problem),
-        Command::Change(command) => change(command, Rules::Current)?,
+        _ if let Some(problem) = late_repeat => ShardResponse::Rejected(problem),
+        Command::AnonymousChange(command) => change(command.into())?,
+        Command::Change0_3(command)
+        | Command::Change0_4(command)
+        | Command::Change0_6(command)
+        | Command::Change(command) => change(command)?,
+        Command::UndoWrites(service, undone) => undone.apply(rows, &mut clock, &service)?,
+        Command::RestoreOutcome(command) => command.apply(rows, &mut clock)?,
         Command::Finish0_4(..) | Command::KeyValue0_4(..) | Command::KeyValue0_5(..) => {
             unreachable!("it was updated")
         }
@@ -581,7 +601,7 @@ pub fn apply(
         let first_indexed_ms = jobs::first_indexed(rows)?;
         jobs = Some(jobs::Outlook { first_indexed_ms, ..Default::default() });
     }
-    let deletes = route.as_ref().is_some_and(|(_, record)| record.release.is_none());
+    let deletes = route.as_ref().is_some_and(|(_, route)| !route.life.exists());
     let concerns_retirements = entry.data.is_empty() || closes || deletes;
     let found = held.explain(found);
     Ok(Applied {
@@ -603,6 +623,7 @@ pub fn apply(
         limited,
         segment,
         route,
+        undoes_writes,
         earlier_timeout,
         clock,
         schedules: outlook.map(Box::new),
@@ -624,6 +645,7 @@ pub fn query(rows: &impl Rows, query: &Query) -> Result<ShardResponse, DiskError
             ShardResponse::FormerSecrets(secrets::former(rows, service)?)
         }
         Query::Route { service } => Route::query(rows, service)?,
+        Query::Life { service } => ShardResponse::Route(Route::load(rows, service)?),
         Query::Services { tenant, after, limit } => {
             ShardResponse::Services(catalog::services(rows, tenant, after.as_ref(), *limit)?)
         }
@@ -653,8 +675,8 @@ pub fn query(rows: &impl Rows, query: &Query) -> Result<ShardResponse, DiskError
         Query::Unsettled { after, mark, bytes_max, at } => {
             ShardResponse::Unsettled(Unsettled::read(rows, after.clone(), *mark, *bytes_max)?, *at)
         }
-        Query::Growth(change) => change.growth(rows, Rules::Current)?,
-        Query::GrowthWithin(change, quotas) => change.growth_within(rows, quotas)?,
+        Query::Growth(change) => change.growth(rows, None)?,
+        Query::GrowthWithin(change, quotas) => change.growth_within(rows, quotas, None)?,
         Query::Recipe(change) => change.recipe(rows)?,
         Query::Upload(upload) => upload.query(rows)?,
         Query::Name(host) => NameRow::query(rows, host)?,
@@ -699,6 +721,12 @@ fn put_new(
 
 pub fn not_found(service: &ServiceId) -> Problem {
     Code::ServiceNotFound.because(format_args!("there is no service {service}"))
+}
+
+/// For what a call does after its service's delete or erasure.
+pub fn outlived(service: &ServiceId) -> Problem {
+    Code::ServiceNotFound
+        .because(format_args!("{service} was deleted or restored while this call ran"))
 }
 
 pub fn no_generation(service: &ServiceId, generation: Generation) -> Problem {

@@ -13,7 +13,6 @@ use torpor_model::{Code, Digest, Name, Problem, ServiceId, Size};
 
 use super::certificates::CertificateChange;
 use super::domains::{self, DOMAIN_BYTES, DomainCommand};
-use super::legacy::Rules;
 use super::rows::{DiskError, Key, Rows, Space};
 use super::{
     ChangeCommand, CodeCommand, Command, Premise, QuotaGrant, ShardResponse, Standing, audit,
@@ -102,8 +101,7 @@ impl Limit {
             }
             _ => Held::Free,
         };
-        let rules =
-            if matches!(command, Command::Change0_4(_)) { Rules::V0_4 } else { Rules::Current };
+        let legacy = command.legacy_change();
         Ok(match command {
             Command::Begin(begin) if left == 0 => {
                 begin.quota_bytes = 0;
@@ -135,11 +133,14 @@ impl Limit {
             Command::Code(CodeCommand::Record { service, component, facts, .. }) => {
                 refuse_beyond(upload_growth(rows, service, *component, facts.size_bytes)?)
             }
-            Command::Change(change) | Command::Change0_4(change) if left < GENERATION_BYTES_MAX => {
+            Command::Change(change) | Command::Change0_6(change) | Command::Change0_4(change)
+                if left < GENERATION_BYTES_MAX =>
+            {
                 match change.change {
-                    Change::Deploy { .. } | Change::Restore(_) => {
-                        refuse_beyond(change.growth(rows, rules)?)
-                    }
+                    Change::Deploy { .. }
+                    | Change::BeginRestore(_)
+                    | Change::FinishRestore(_)
+                    | Change::Restore0_6(_) => refuse_beyond(change.growth(rows, legacy)?),
                     _ if left > 0 => Held::Free,
                     _ => match is_tolerated(change, rows)? {
                         true => Held::Free,
@@ -148,7 +149,7 @@ impl Limit {
                 }
             }
             Command::Domain(command) if left < DOMAIN_BYTES => match &**command {
-                DomainCommand::Bind { host, .. }
+                DomainCommand::Bind { host, .. } | DomainCommand::BindIfFree { host, .. }
                     if domains::owner(rows, host)?.is_none_or(|it| it.tenant != tenant) =>
                 {
                     Held::Refused(self.refusal(&tenant))
@@ -171,7 +172,9 @@ impl Limit {
             Command::Begin(_)
             | Command::KeyValue(_)
             | Command::Change(_)
+            | Command::Change0_6(_)
             | Command::Change0_4(_)
+            | Command::RestoreOutcome(_)
             | Command::Domain(_)
             | Command::Certificates(..) => Held::Free,
             _ => unreachable!("a command that is described as growing has a rule here"),
@@ -192,12 +195,16 @@ impl Premise {
         let Premise::Admitted { quotas, may_add } = self else { return Ok(true) };
         let allows = |quota, added: u64| *may_add || added == 0 || !quotas.contains_key(&quota);
         Ok(match command {
-            Command::Change(change) => match change.growth_within(rows, quotas)? {
-                ShardResponse::Growth { growth, .. } => allows(Quota::Services, growth.services),
-                found => {
-                    !matches!(found, ShardResponse::Rejected(it) if it.code == Code::QuotaExceeded)
+            Command::Change(change) | Command::Change0_6(change) => {
+                match change.growth_within(rows, quotas, command.legacy_change())? {
+                    ShardResponse::Growth { growth, .. } => {
+                        allows(Quota::Services, growth.services)
+                    }
+                    found => {
+                        !matches!(found, ShardResponse::Rejected(it) if it.code == Code::QuotaExceeded)
+                    }
                 }
-            },
+            }
             Command::Code(CodeCommand::Record { service, component, .. }) => {
                 let is_new = rows.get(&catalog::code_key(service, *component).0)?.is_none();
                 allows(Quota::StorageBytes, is_new.into())

@@ -343,6 +343,12 @@ bugs! {
     SocketOutlivesService,
     /// An entry closes no socket for its tenant's quota.
     SocketsBeyondQuota,
+    /// A deploy is taken while a restore fills its service.
+    DeployEndsRestore,
+    /// A restore that another has replaced still puts its release in.
+    AnyRestoreFinishes,
+    /// A late write of a restore that has finished still takes effect.
+    FillAfterFinish,
 }
 
 #[derive(Clone, Copy, Debug, Default)]

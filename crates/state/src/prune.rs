@@ -9,7 +9,9 @@ use super::expiry::{GroupClock, GroupTime};
 use super::legacy::{Rules, migration};
 use super::once::{KEYS_MAX, Once, is_one_too_many};
 use super::rows::{self, DiskError, Key, RowsMut, Space, Stop};
-use super::{Premise, ShardResponse, Standing, Terms, Token, audit, catalog, code, key_value};
+use super::{
+    Life, Premise, ShardResponse, Standing, Terms, Token, audit, catalog, code, key_value,
+};
 use crate::map::Hash;
 
 /// For one entry. A service with more uploads than this takes several, as does one whose listings let go of more parts.
@@ -98,7 +100,7 @@ impl PruneCommand {
         }
         let newest = catalog::generations(rows, service, catalog::NEWEST, keep.clamp(1, 2))?;
         if self.author.is_some() && migration::has_begun(rows)? {
-            let hold = newest.first().and_then(|it| it.record.cause.refusal(service));
+            let hold = Life::load(rows, service)?.1.hold(service);
             standing.refusal(&service.tenant).or(hold).map_or(Ok(()), Err)?;
         }
         if newest.len() == 1 && rules == Rules::Current {

@@ -25,7 +25,7 @@ const GENERATIONS_SKIPPED_MIN: u64 = 1_000_000;
 /// What `Resume` adds to its time.
 const CLAIMED_AHEAD_MS: u64 = 1000;
 /// In a backup, it comes before the key of a row that amends the ledger. No space has this byte.
-const UNSETTLED: u8 = u8::MAX;
+pub(crate) const UNSETTLED: u8 = u8::MAX;
 const SCAN_ROWS: usize = 4096;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

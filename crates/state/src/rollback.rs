@@ -21,7 +21,7 @@ pub(super) fn to_generation(
 ) -> Result<(Cause, Release), Stop> {
     let record = catalog::generation(rows, service, to)?;
     let record = record.ok_or_else(|| super::no_generation(service, to))?;
-    let detail = format_args!("generation {to} of {service} is a delete");
+    let detail = format_args!("generation {to} of {service} has no release");
     let release = record.release.clone().ok_or_else(|| Code::Conflict.because(detail))?;
     Ok((Cause::RollbackTo(to), release))
 }

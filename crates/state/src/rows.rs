@@ -140,6 +140,8 @@ spaces! {
     JobIndex = 71,
     /// The name of the image that serves one component with one set of settings.
     ImageName = 72,
+    /// The writes of a service that restores have taken back.
+    Undone = 73,
     ChannelEpoch = 85,
 }
 

@@ -134,6 +134,7 @@ impl Space {
 
             // What calls store
             Space::Call            => (Service, FirstHash,    IncludedIn(Space::Usage),    ByExpiry,         DoubtOutcome),
+            Space::Undone          => (Other,   Everywhere,   Nobody,                      Stays,            Same),
             Space::Usage           => (Name,    Recounted,    TenantByValue(rows::decode), WithParts,        Same),
             Space::Values          => (Service, FirstHash,    IncludedIn(Space::Account),  Search,           Same),
             Space::Account         => (Service, FirstHash,    TenantByValue(data_bytes),   Search,           Same),

@@ -28,7 +28,7 @@ pub(super) fn hash_in(key: &[u8]) -> Option<Hash> {
     Some(Hash(u64::from_be_bytes(*key.get(1..)?.first_chunk()?)))
 }
 
-pub(super) fn lost_in_backup() -> Problem {
+pub(crate) fn lost_in_backup() -> Problem {
     Code::LeaseLost.because("it ran during the backup that was restored, which may lack its writes")
 }
 

@@ -11,6 +11,7 @@ mod members;
 mod meter;
 mod proxy;
 mod rescue;
+mod restore;
 mod stores;
 mod tenants;
 
@@ -23,7 +24,7 @@ use anyhow::Context;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use tokio::task::JoinSet;
-use torpor_model::api::{Acknowledgment, ChangeBody, Page, RestoreBody, SENT_HEADER};
+use torpor_model::api::{Acknowledgment, ChangeBody, Page, SENT_HEADER};
 use torpor_model::call::header::IDEMPOTENCY_KEY;
 use torpor_model::{Code, Digest, Generation, GenerationRecord, Name, Problem, Release, ServiceId};
 
@@ -210,17 +211,6 @@ impl Client {
         let ask = Ask::new(Method::POST, format!("{}/generations", service_path(id)))
             .with_body("application/json", serde_json::to_vec(body)?);
         self.send_change(id, ask, if_generation).await
-    }
-
-    pub async fn restore(
-        &self,
-        id: &ServiceId,
-        body: &RestoreBody,
-        if_generation: Generation,
-    ) -> anyhow::Result<Acknowledgment> {
-        let ask = Ask::new(Method::POST, format!("{}/restore", service_path(id)))
-            .with_body("application/json", serde_json::to_vec(body)?);
-        self.send_change(id, ask, Some(if_generation)).await
     }
 
     pub async fn delete(

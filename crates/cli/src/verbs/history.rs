@@ -36,6 +36,7 @@ pub fn cause(cause: Cause) -> String {
         Cause::Delete => "delete".into(),
         Cause::Hold => "hold".into(),
         Cause::LiftHold => "hold lifted".into(),
+        Cause::Restore => "restore begun".into(),
         Cause::Secret => "secret".into(),
     }
 }

@@ -31,6 +31,7 @@ mod jobs;
 mod key_value;
 mod keys;
 mod late_orders;
+mod lives;
 mod logging;
 mod main_job;
 mod members;

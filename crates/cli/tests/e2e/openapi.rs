@@ -155,7 +155,11 @@ impl Described {
         self.ok("put S/hold", Value::Null);
         self.ok("delete S/hold", Value::Null);
         self.ok("post S/prune", json!({"keep": 5}));
-        self.ok("post S/restore", json!({"stable": {"component": digest}, "erase": true}));
+        let begun = self.ok("post S/restore", json!({"replace": true}))["generation"].to_string();
+        self.set("{generation}", begun);
+        let nothing = torpor_server::backup::Fill::Outcomes(Vec::new()).encode();
+        self.send("post S/restore/{generation}/data", nothing).json(200);
+        self.ok("post S/restore/{generation}/release", json!({"stable": {"component": digest}}));
         self.ok("delete S", Value::Null);
         self.ok("get S/generations", Value::Null);
     }

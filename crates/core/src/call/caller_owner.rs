@@ -1,4 +1,4 @@
-//! Which owner of its tenant's name a guest's call to a service comes from.
+//! Which owner of its tenant's name a guest's call to a service comes from, and which life of that service if it is its own.
 //!
 //! A deletion ends the tenant's calls, but a node can miss word of it. So the callee's holder compares the two routes.
 //! They are of two owners if the name was erased after the last order that one of them knows. The numbers of their
@@ -6,10 +6,10 @@
 
 use serde::{Deserialize, Serialize};
 use torpor_model::call::{Call, Kind, Request};
-use torpor_model::{Code, Problem};
+use torpor_model::{Code, Generation, Problem};
 use torpor_state::Route;
 
-/// Left out for a name that never had an order. The callee's holder takes it out, so no guest sees it.
+/// Left out if it has nothing to say. The callee's holder takes it out, so no guest sees it.
 const HEADER: &str = "torpor-owner";
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,11 +17,13 @@ struct Owner {
     order: u64,
     /// The number of the last deletion.
     deletion: u64,
+    /// If it comes from the service that it goes to: the generation that it comes from.
+    own: Option<Generation>,
 }
 
 impl Owner {
     fn of(route: &Route) -> Owner {
-        Owner { order: route.order, deletion: route.ownership.number }
+        Owner { order: route.order, deletion: route.ownership.number, own: None }
     }
 
     fn is_other_than(self, other: Owner) -> bool {
@@ -29,29 +31,39 @@ impl Owner {
     }
 }
 
-pub(super) fn pass(caller: &Route, request: &mut Request) {
-    pass_owner((caller.order, caller.ownership.number), request);
+pub(super) fn pass(caller: &Route, is_to_itself: bool, request: &mut Request) {
+    push(Owner { own: is_to_itself.then_some(caller.generation), ..Owner::of(caller) }, request);
 }
 
-/// The same for an attempt, given the numbers of its tenant's last order and last deletion as its job was claimed.
-pub(crate) fn pass_owner((order, deletion): (u64, u64), request: &mut Request) {
-    let owner = Owner { order, deletion };
+/// The same for an attempt, given its [`Prospect::owner`](torpor_state::jobs::Prospect) as its job was claimed.
+pub(crate) fn pass_owner((order, deletion, own): (u64, u64, Generation), request: &mut Request) {
+    push(Owner { order, deletion, own: Some(own) }, request);
+}
+
+fn push(owner: Owner, request: &mut Request) {
     if owner != Owner::default() {
         request.headers.push(HEADER, postcard::to_stdvec(&owner).expect("our types encode"));
     }
 }
 
-/// Refuses a guest's call, or an attempt, to a service of another owner.
-pub(super) fn check(Call { kind, request, .. }: &Call, callee: &Route) -> Result<(), Problem> {
-    let callee = Owner::of(callee);
-    let caller = || request.header(HEADER).and_then(|it| postcard::from_bytes(it).ok());
-    if matches!(kind, Kind::Service | Kind::OwnFile(_) | Kind::Attempt { .. })
-        && callee.is_other_than(caller().unwrap_or_default())
-    {
+/// Refuses a guest's call, or an attempt, to a service of another owner, or to a later life of its own service.
+pub(super) fn check(
+    Call { kind, request, service, .. }: &Call,
+    callee: &Route,
+) -> Result<(), Problem> {
+    if !matches!(kind, Kind::Service | Kind::OwnFile(_) | Kind::Attempt { .. }) {
+        return Ok(());
+    }
+    let caller = request.header(HEADER).and_then(|it| postcard::from_bytes(it).ok());
+    let caller: Owner = caller.unwrap_or_default();
+    if Owner::of(callee).is_other_than(caller) {
         let detail = "the tenant was deleted, and the caller and the callee have different owners";
         return Err(Code::TenantSuspended.because(detail));
     }
-    Ok(())
+    match caller.own.is_some_and(|own| own < callee.life.floor) {
+        true => Err(torpor_state::outlived(service)),
+        false => Ok(()),
+    }
 }
 
 /// Only once the call can no longer be sent back to its entry.
@@ -67,7 +79,7 @@ mod tests {
 
     #[test]
     fn only_an_erasure_between_two_routes_makes_them_two_owners() {
-        let owner = |order, deletion| Owner { order, deletion };
+        let owner = |order, deletion| Owner { order, deletion, own: None };
         let (suspended, resumed, next) = (owner(1, 0), owner(2, 0), owner(4, 3));
         assert!(!suspended.is_other_than(resumed) && !next.is_other_than(owner(6, 3)));
         assert!(resumed.is_other_than(next) && next.is_other_than(resumed));

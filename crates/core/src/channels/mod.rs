@@ -99,6 +99,8 @@ pub struct Publish {
     /// With the ownership, it says who pays for the deliveries.
     pub(crate) generation: Generation,
     pub(crate) ownership: Ownership,
+    /// It is for no socket that was opened up to this generation.
+    pub(crate) floor: Generation,
     pub(crate) items: Vec<Item>,
 }
 

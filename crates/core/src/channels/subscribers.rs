@@ -10,7 +10,7 @@ use std::time::Duration;
 use torpor_fair::Tally;
 use torpor_model::channel::{Channel, Closure, SUBSCRIPTIONS_MAX};
 use torpor_model::tenant::{Ownership, Usage};
-use torpor_model::{Cause, Code, Generation, Instant, Name, ServiceId};
+use torpor_model::{Code, Generation, Instant, Name, ServiceId};
 use torpor_state::map::{ClusterMap, GroupId, Hash, NodeId};
 use torpor_state::planted::{Bug, Planted};
 use torpor_state::{Incarnation, ShardResponse};
@@ -429,9 +429,9 @@ impl Subscribers {
         for (item, topic) in publish.items.iter().zip(publish.topics()) {
             let is_meant = |it: &&mut Audience| it.is_live && it.service == publish.service;
             let Some(audience) = self.topics.get_mut(&topic).filter(is_meant) else { continue };
-            if publish.ownership.came_after(audience.oldest) {
-                audience.oldest = publish.ownership.floor.next();
-                self.close_service(&publish.service, publish.ownership.floor, &Closure::DELETED);
+            if audience.oldest <= publish.floor {
+                audience.oldest = publish.floor.next();
+                self.close_service(&publish.service, publish.floor, &Closure::DELETED);
             }
             if is_late {
                 self.close_topic(topic, &Closure::MISSED);
@@ -551,19 +551,15 @@ impl Subscribers {
         const ALL: Generation = Generation(u64::MAX);
         let (up_to, closure) = match found {
             _ if self.planted.has(Bug::SocketOutlivesService) => return true,
-            ShardResponse::Route(Some(it)) if it.cause == Cause::Hold => (ALL, Closure::SUSPENDED),
-            ShardResponse::Route(Some(it))
-                if it.release.as_ref().is_some_and(|it| it.is_filling()) =>
-            {
-                (it.generation, Closure::DELETED)
+            ShardResponse::Route(Some(it)) if it.life.is_held && it.life.exists() => {
+                (ALL, Closure::SUSPENDED)
             }
-            ShardResponse::Route(Some(it)) if it.release.is_some() => {
+            ShardResponse::Route(Some(it)) => {
                 self.services
                     .entry(service.clone())
                     .and_modify(|held| held.ownership = it.ownership);
-                (it.ownership.floor, Closure::DELETED)
+                (it.floor(), Closure::DELETED)
             }
-            ShardResponse::Route(Some(deleted)) => (deleted.generation, Closure::DELETED),
             ShardResponse::Route(None) => (ALL, Closure::DELETED),
             ShardResponse::Rejected(it) if it.code == Code::TenantSuspended => {
                 (ALL, Closure::SUSPENDED)

@@ -22,7 +22,7 @@ use torpor_model::upgrade;
 use torpor_model::{CallKey, Digest, Generation, GenerationRecord, MachineTime, Name, ServiceId};
 use torpor_state::certificates::CertificateReply;
 use torpor_state::map::{ClusterMap, Hash};
-use torpor_state::{Access, StepKey, TenantAction, backup};
+use torpor_state::{Access, Point, Route, SavedOutcome, StepKey, TenantAction, backup};
 
 use super::{CertificateRequest, DomainRequest, TenantReply, TenantRequest};
 use crate::config::LEASE;
@@ -95,6 +95,23 @@ pub enum ControlRequest {
     /// `Generation`: the current one.
     Service {
         service: ServiceId,
+    },
+    /// `Route`, unless the service is deleted.
+    Life {
+        service: ServiceId,
+    },
+    /// `Stored`, once every shard knows which writes a restore has taken back.
+    UndoWrites {
+        service: ServiceId,
+        kept: Option<Point>,
+        begun: Point,
+    },
+    /// `Stored`. The restore that brings it began with that generation and entry.
+    RestoreOutcome {
+        service: ServiceId,
+        saved: Box<SavedOutcome>,
+        generation: Generation,
+        begun: Point,
     },
     /// `Generation`.
     Generation {
@@ -217,6 +234,8 @@ impl ControlRequest {
                 | ControlRequest::Change { .. }
                 | ControlRequest::Prune { .. }
                 | ControlRequest::WriteKeys { .. }
+                | ControlRequest::UndoWrites { .. }
+                | ControlRequest::RestoreOutcome { .. }
                 | ControlRequest::Member(_)
                 | ControlRequest::Certificates(CertificateRequest::Change(..))
                 | ControlRequest::GiveOrder(..)
@@ -252,6 +271,7 @@ pub enum ControlReply {
     },
     Acknowledged(Acknowledgment),
     Generation(Box<GenerationRecord>),
+    Route(Arc<Route>),
     History(Page<GenerationRecord>),
     FormerSecrets(torpor_model::secret::Fingerprints),
     Services(Page<ServiceSummary>),

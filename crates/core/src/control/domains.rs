@@ -24,8 +24,15 @@ pub enum DomainRequest {
     Seed { tenant: Name, seed: Digest },
     /// `Seed`: that of the tenant's challenge for one name, given the former.
     Challenge { tenant: Name, host: Host, seed: Digest },
-    /// `Stored`. The driver has checked the proof, if there is one.
-    Bind { service: ServiceId, host: Host, is_proven: bool, key: Option<CallKey>, author: Author },
+    /// `Stored`. The driver has checked the proof, if there is one. Unless it `takes_over`, the name must be free.
+    Bind {
+        service: ServiceId,
+        host: Host,
+        is_proven: bool,
+        takes_over: bool,
+        key: Option<CallKey>,
+        author: Author,
+    },
     /// `Stored`.
     Unbind { service: ServiceId, host: Host, key: Option<CallKey>, author: Author },
     /// `Name`: its present row, under no lease.
@@ -86,7 +93,7 @@ impl DomainRequest {
     /// The step of a `Bind` that follows `last`.
     pub(super) fn bind(self, last: DomainResponse, io: &mut Io) -> Vec<(GroupId, Op)> {
         let (
-            DomainRequest::Bind { service, host, is_proven, key, author },
+            DomainRequest::Bind { service, host, is_proven, takes_over, key, author },
             &(DomainResponse::Opened(since) | DomainResponse::Bindable(since)),
         ) = (self, &last)
         else {
@@ -100,7 +107,10 @@ impl DomainRequest {
             return vec![(io.config.map.shard_of(hash), Op::Query(query))];
         }
         let token = tokens.map_or_else(|| io.token(), |[own, _]| own);
-        let author = author.token;
-        to_shard(hash, DomainCommand::Bind { host, binding, is_proven, token, author }, io)
+        let command = match takes_over {
+            true => DomainCommand::Bind { host, binding, is_proven, token, author: author.token },
+            false => DomainCommand::BindIfFree { host, binding, token },
+        };
+        to_shard(hash, command, io)
     }
 }

@@ -395,9 +395,15 @@ impl Control {
                 let request = self.asking.remove(id).expect("just found").request;
                 return self.greet(id, request, io);
             }
-            // None has changed anything, and all were made for shards that are gone.
+            (ControlRequest::UndoWrites { .. }, ShardResponse::Stored { .. })
+                if !asking.rpcs.is_empty() =>
+            {
+                return;
+            }
+            // Each can be repeated, and was made for shards that are gone.
             (
                 ControlRequest::List { .. }
+                | ControlRequest::UndoWrites { .. }
                 | ControlRequest::Upload { .. }
                 | ControlRequest::Domain(DomainRequest::List { .. }),
                 ShardResponse::Rejected(_),

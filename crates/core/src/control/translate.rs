@@ -10,13 +10,14 @@ use torpor_model::api::{
 use torpor_model::call::LedgerStatus;
 use torpor_model::limits::PAGE_BYTES_MAX;
 use torpor_model::tenant::{KEY_VALUE_BYTES_DEFAULT, Quota};
-use torpor_model::{CallKey, Code, Digest, Generation, Problem, ServiceId};
+use torpor_model::{CallKey, Cause, Code, Digest, Generation, Problem, ServiceId};
 use torpor_state::map::{ClusterMap, GroupId, Hash, Member, NodeId};
 use torpor_state::placement::PlacementCommand;
 use torpor_state::planted::Bug;
 use torpor_state::{
     self as state, ChangeCommand, Command, DomainResponse, Incarnation, KeyValueCommand, Premise,
-    PruneCommand, Query, Receipt, ShardResponse, Standing, TenantQuery, Token,
+    PruneCommand, Query, Receipt, RestoreOutcome, ShardResponse, Standing, TenantQuery, Token,
+    Undone,
 };
 
 use super::listing::page;
@@ -91,6 +92,19 @@ pub(super) fn ops(request: &ControlRequest, io: &mut Io) -> Vec<(GroupId, Op)> {
         }
         ControlRequest::FormerSecrets { service } => {
             (Hash::of_service(&service), Op::Query(Query::FormerSecrets { service }))
+        }
+        ControlRequest::Life { service } => {
+            (Hash::of_service(&service), Op::Query(Query::Life { service }))
+        }
+        ControlRequest::UndoWrites { service, kept, begun } => {
+            let undone = Undone { kept, begun, recovery_epoch: io.recovery_epoch };
+            let op = Op::Command(Command::UndoWrites(service, undone), Guard::None);
+            return io.config.map.shards.iter().map(|shard| (shard.group, op.clone())).collect();
+        }
+        ControlRequest::RestoreOutcome { service, saved, generation, begun } => {
+            let (hash, recovery_epoch) = (Hash::of_call(&service, &saved.key), io.recovery_epoch);
+            let it = RestoreOutcome { service, saved: *saved, generation, begun, recovery_epoch };
+            (hash, Op::Command(Command::RestoreOutcome(it.into()), Guard::None))
         }
         ControlRequest::Outcome { service, key } => {
             (Hash::of_call(&service, &key), Op::Query(Query::Call { service, key }))
@@ -230,6 +244,10 @@ pub(super) fn reply(
             let replicas = map.replicas(map.shard_of(Hash::of_service(service))).to_vec();
             Ok(ControlReply::Component { size_bytes: facts.size_bytes, replicas })
         }
+        (ControlRequest::Life { service }, ShardResponse::Route(route)) => route
+            .filter(|it| it.life.exists())
+            .map(ControlReply::Route)
+            .ok_or_else(|| state::not_found(service)),
         (_, ShardResponse::FormerSecrets(all)) => Ok(ControlReply::FormerSecrets(all)),
         (_, ShardResponse::Recipe(recipe)) => Ok(ControlReply::Recipe(Some(recipe))),
         (ControlRequest::Recipe { .. }, _) => Ok(ControlReply::Recipe(None)),
@@ -284,12 +302,12 @@ fn generations(
     mut records: Vec<torpor_model::GenerationRecord>,
 ) -> Result<ControlReply, Problem> {
     match request {
-        ControlRequest::Service { service } => {
-            let live = records.pop().filter(|record| record.release.is_some());
-            live.map(Box::new)
-                .map(ControlReply::Generation)
-                .ok_or_else(|| state::not_found(service))
-        }
+        ControlRequest::Service { service } => match records.pop() {
+            Some(live) if live.release.is_some() => Ok(ControlReply::Generation(live.into())),
+            Some(it) if it.cause == Cause::Restore => Err(Code::ServiceNotFound
+                .because(format_args!("{service} is being restored from a backup"))),
+            _ => Err(state::not_found(service)),
+        },
         ControlRequest::Generation { service, generation } => {
             let exact = records.pop().filter(|record| record.generation == *generation);
             exact

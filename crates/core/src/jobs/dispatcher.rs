@@ -57,7 +57,7 @@ pub(crate) struct Dispatcher {
 /// The jobs of one service that an entry has claimed.
 pub(crate) struct Start {
     pub service: ServiceId,
-    pub owner: (u64, u64),
+    pub owner: (u64, u64, torpor_model::Generation),
     pub jobs: Vec<Claimed>,
 }
 

@@ -1,8 +1,10 @@
 //! Gives the parts of [channels](crate::channels) their leaders, clocks and routes, and carries out what they decide.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use torpor_model::channel::{Closure, Item};
+use torpor_model::host_call::HostCallId;
 use torpor_model::host_call::HostReply;
 use torpor_model::{Instant, MachineTime, Problem, ServiceId};
 use torpor_state::map::NodeId;
@@ -41,7 +43,8 @@ pub(super) struct Channels {
 /// Of the read of a service's route.
 enum Purpose {
     Check(ServiceId),
-    Publish(RequestId, ServiceId, Vec<Item>, Instant),
+    /// With the route that its guest was called under, unless it is an owner's.
+    Publish(Asker, ServiceId, Option<Arc<Route>>, Vec<Item>, Instant),
 }
 
 impl Channels {
@@ -76,7 +79,25 @@ impl Channels {
         }
     }
 
-    pub fn publish(
+    /// A guest may outlast its service, so the `present` route must be known, or else be read.
+    pub fn publish_for_guest(
+        &mut self,
+        id: HostCallId,
+        (service, route, items): (ServiceId, Arc<Route>, Vec<Item>),
+        (present, fence): (Option<Arc<Route>>, Instant),
+        io: &mut Io,
+    ) {
+        let asker = Asker::Guest(id);
+        match present {
+            None => self.read(Purpose::Publish(asker, service, Some(route), items, fence), io),
+            Some(it) if route.generation <= it.life.floor => {
+                answer(asker, Err(torpor_state::outlived(&service)), io)
+            }
+            Some(_) => self.publish(asker, (service, &route), items, fence, io),
+        }
+    }
+
+    fn publish(
         &mut self,
         asker: Asker,
         (service, route): (ServiceId, &Route),
@@ -84,9 +105,9 @@ impl Channels {
         fence: Instant,
         io: &mut Io,
     ) {
-        let (generation, ownership) = (route.generation, route.ownership);
+        let (generation, ownership, floor) = (route.generation, route.ownership, route.floor());
         let admitted = quotas::admit_publish(&service.tenant, ownership, io);
-        let publish = Publish { token: io.token(), service, generation, ownership, items };
+        let publish = Publish { token: io.token(), service, generation, ownership, floor, items };
         if let Err(problem) =
             admitted.and_then(|()| self.publisher.add(asker, publish, fence, io.now))
         {
@@ -103,7 +124,7 @@ impl Channels {
         io: &mut Io,
     ) {
         let fence = io.peers.clock.reading_at(expires) - io.peers.clock.leapt_since(expires);
-        self.read(Purpose::Publish(id, service, items, fence), io);
+        self.read(Purpose::Publish(Asker::Control(id), service, None, items, fence), io);
     }
 
     fn read(&mut self, purpose: Purpose, io: &mut Io) {
@@ -120,19 +141,22 @@ impl Channels {
                     self.unsettled.push(service);
                 }
             }
-            (Purpose::Publish(id, service, items, fence), ShardResponse::Route(Some(route)))
-                if route.release.is_some() =>
-            {
-                match route.cause.refusal(&service) {
-                    Some(problem) => answer(Asker::Control(id), Err(problem), io),
-                    None => self.publish(Asker::Control(id), (service, &route), items, fence, io),
-                }
+            (
+                Purpose::Publish(Asker::Guest(id), service, Some(own), items, fence),
+                ShardResponse::Route(present @ Some(_)),
+            ) => self.publish_for_guest(id, (service, own, items), (present, fence), io),
+            (
+                Purpose::Publish(asker, service, _, items, fence),
+                ShardResponse::Route(Some(route)),
+            ) => match route.life.refusal(&service) {
+                Some(problem) => answer(asker, Err(problem), io),
+                None => self.publish(asker, (service, &route), items, fence, io),
+            },
+            (Purpose::Publish(asker, ..), ShardResponse::Rejected(problem)) => {
+                answer(asker, Err(problem), io)
             }
-            (Purpose::Publish(id, ..), ShardResponse::Rejected(problem)) => {
-                answer(Asker::Control(id), Err(problem), io)
-            }
-            (Purpose::Publish(id, service, ..), _) => {
-                answer(Asker::Control(id), Err(torpor_state::not_found(&service)), io)
+            (Purpose::Publish(asker, service, ..), _) => {
+                answer(asker, Err(torpor_state::not_found(&service)), io)
             }
         }
     }

@@ -3,7 +3,6 @@
 use torpor_model::call::requests::Origin;
 
 use super::Node;
-use crate::channels::Asker;
 use crate::control::{ControlRequest, Counter};
 use crate::io::Signal;
 
@@ -87,8 +86,8 @@ impl Node {
                     self.entry.hung_up(id, io)
                 }
                 Signal::Publish(id, publish, fence) => {
-                    let (service, route, items) = *publish;
-                    self.channels.publish(Asker::Guest(id), (service, &route), items, fence, io)
+                    let present = self.resolver.present(&publish.0, leases, io);
+                    self.channels.publish_for_guest(id, *publish, (present, fence), io)
                 }
                 Signal::Answer(id, result) => {
                     self.host_calls.answer(id, result, &mut self.cells, io)

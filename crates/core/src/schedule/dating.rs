@@ -110,7 +110,8 @@ impl Scheduler {
 fn may_start_schedule(change: &Change) -> bool {
     match change {
         Change::Deploy { revision, percent } => *percent == 100 && !revision.schedules.is_empty(),
-        Change::Restore(it) => !it.release.stable.schedules.is_empty(),
+        Change::FinishRestore(it) => !it.release.stable.schedules.is_empty(),
+        Change::BeginRestore(_) | Change::Restore0_6(_) => false,
         Change::Rollout { percent } => *percent == 100,
         Change::Rollback { .. }
         | Change::RollbackWithSecrets { .. }

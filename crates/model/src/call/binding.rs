@@ -7,8 +7,7 @@ use crate::grants::SERVICE_DOMAIN;
 use crate::removed_headers::FORWARDED_PROTO;
 use crate::schedule::format_tick;
 use crate::stream::Streams;
-use crate::tenant::Ownership;
-use crate::{Code, Digest, Problem, Release, Revision, Route};
+use crate::{Code, Digest, Generation, Problem, Release, Revision, Route};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Binding {
@@ -143,7 +142,7 @@ fn is_submission(Call { kind, request, .. }: &Call, release: &Release) -> Result
 
 impl Binding {
     /// Makes the request what its guest is to see, once the call can no longer be sent back. `domain` is the cluster's.
-    pub fn present(&self, call: &mut Call, owner: Ownership, domain: &str) -> Result<(), Problem> {
+    pub fn present(&self, call: &mut Call, floor: Generation, domain: &str) -> Result<(), Problem> {
         let Call { service, kind, request, .. } = call;
         match kind {
             Kind::Firing { cron, tick_ms } => {
@@ -165,7 +164,7 @@ impl Binding {
                 request.authority = service.host(domain).into();
             }
         }
-        socket_call::present(request, kind.socket(), self.takes_websockets, owner)
+        socket_call::present(request, kind.socket(), self.takes_websockets, floor)
     }
 }
 

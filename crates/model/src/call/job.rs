@@ -2,6 +2,7 @@
 //!
 //! Operations are stored in logs, and replies in receipts, by position.
 
+mod saved;
 mod sending;
 mod settings;
 
@@ -12,6 +13,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+pub use self::saved::{JobRest, SavedJob};
 pub use self::sending::{Accepted, Sending, delay_of};
 pub(super) use self::sending::{asks_for_job, can_take};
 pub use self::settings::{ATTEMPTS_MAX, BACKOFF_MAX, JobSettings};
@@ -94,6 +96,8 @@ pub enum JobOp {
     Get(JobId),
     /// Gets `Page`. Without a state it lists all, one state after another.
     List { state: Option<JobState>, from: Option<Cursor>, limit: usize },
+    /// Gets `Sent`.
+    Restore(Vec<SavedJob>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

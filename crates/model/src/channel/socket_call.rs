@@ -10,7 +10,6 @@ use serde::{Deserialize, Serialize};
 use crate::call::{Request, Response, header};
 use crate::removed_headers::is_of_grip;
 use crate::stream::Streams;
-use crate::tenant::Ownership;
 use crate::{Code, Generation, Problem};
 
 /// No client can set it, so a guest can rely on it.
@@ -42,10 +41,10 @@ pub fn present(
     request: &mut Request,
     call: Option<SocketCall>,
     takes_websockets: bool,
-    ownership: Ownership,
+    floor: Generation,
 ) -> Result<(), Problem> {
     match call {
-        Some(SocketCall::Events(_, opened)) if ownership.came_after(opened) => {
+        Some(SocketCall::Events(_, opened)) if opened <= floor => {
             return Err(Code::ServiceNotFound.because("the connection's service was deleted"));
         }
         Some(SocketCall::Events(..)) if !takes_websockets => {
@@ -129,8 +128,7 @@ mod tests {
         ];
         let mut request =
             Request { method: "GET".into(), headers: forged.into(), ..Request::default() };
-        let ownership = Ownership { number: 1, floor: Generation(4) };
-        present(&mut request, call, takes_websockets, ownership).map(|()| request)
+        present(&mut request, call, takes_websockets, Generation(4)).map(|()| request)
     }
 
     #[test]

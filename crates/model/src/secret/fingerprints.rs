@@ -81,6 +81,12 @@ impl Fingerprints {
         moved
     }
 
+    /// The same secrets, for a cluster whose key cannot find them.
+    pub fn by_length_alone(mut self) -> Fingerprints {
+        std::mem::take(&mut self.hashes).keys().for_each(|it| self.leave_unlisted(it.bytes));
+        self
+    }
+
     fn insert(&mut self, place: &Place, hashes: impl IntoIterator<Item = Hash>) {
         let mut room = BYTES_MAX.saturating_sub(self.bytes());
         for hash in hashes {

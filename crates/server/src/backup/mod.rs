@@ -8,11 +8,13 @@
 
 mod bucket;
 mod code;
+mod fill;
 mod folder;
 mod format;
 mod location;
 mod manifest;
 mod on_node;
+mod outcomes;
 mod plant;
 mod prune;
 mod rows;
@@ -24,9 +26,10 @@ mod tenant;
 use std::collections::BTreeMap;
 
 use serde::Serialize;
-pub use torpor_state::backup::tenant::{SavedService, SavedValue};
+pub use torpor_state::backup::tenant::SavedService;
 
 pub use self::bucket::{BucketWriter, Keep};
+pub use self::fill::{BeginBody, Fill};
 pub use self::folder::Backup;
 use self::folder::Folder;
 pub(crate) use self::format::REQUESTS;
@@ -35,11 +38,12 @@ pub use self::manifest::Manifest;
 use self::manifest::{ShardFile, VERSION};
 pub(crate) use self::on_node::refuse_unrestored;
 pub use self::on_node::restore_node;
+pub use self::outcomes::SavedOutcomes;
 pub use self::plant::{Contents, KeyFit, Restoring, TenantToken};
 pub use self::source::Report;
-pub(crate) use self::source::{CodeAsk, RowsAnswer};
+pub(crate) use self::source::{CodeAsk, RowsAnswer, Signer};
 pub use self::take::{Made, back_up};
-pub use self::tenant::{SavedShard, SavedTenant, Upload};
+pub use self::tenant::{Cluster, Data, SavedShard, SavedTenant, Upload};
 
 /// How much was read so far.
 #[derive(Clone, Copy, Debug, Default, Serialize)]

@@ -34,6 +34,16 @@ pub(crate) struct RowsAnswer {
     pub key: Option<Digest>,
 }
 
+/// A running cluster, with its signature of a manifest.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Signer {
+    /// None from a node that has no key of secrets.
+    pub signature: Option<Digest>,
+    pub cluster: Name,
+    /// The check value of its key of secrets.
+    pub key: Option<Digest>,
+}
+
 /// Gets the first of `names` and a few more, end to end, from a replica of the shard with `hash`.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct CodeAsk {
@@ -137,11 +147,7 @@ pub(super) async fn ask_code(ask: CodeAsk, post: &impl Post) -> anyhow::Result<V
     Ok(records)
 }
 
-/// None from a node that has no key of secrets.
-pub(super) async fn ask_signature(
-    manifest: &Manifest,
-    post: &impl Post,
-) -> anyhow::Result<Option<Digest>> {
+pub(super) async fn ask_signature(manifest: &Manifest, post: &impl Post) -> anyhow::Result<Signer> {
     REQUESTS.decode(&post(SIGN_PATH, REQUESTS.encode(&manifest.checksum())).await?)
 }
 

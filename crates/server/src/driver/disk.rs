@@ -228,6 +228,7 @@ fn tenant_of(read: &Read) -> Option<&Name> {
         Query::Generations { service, .. }
         | Query::FormerSecrets { service }
         | Query::Route { service }
+        | Query::Life { service }
         | Query::Domains { service, .. }
         | Query::Call { service, .. }
         | Query::Writes { service, .. }

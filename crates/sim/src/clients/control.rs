@@ -245,7 +245,11 @@ impl World {
             Change::Delete => Action::Delete,
             Change::Purge => Action::Purge,
             Change::Hold { .. } => Action::Hold,
-            Change::Restore(_) => unreachable!("no simulated client restores a service"),
+            Change::BeginRestore(_) => Action::Purge,
+            Change::FinishRestore(it) => Action::Deploy {
+                version: self.components.version(it.release.stable.routes[0].component),
+            },
+            Change::Restore0_6(_) => unreachable!("no client sends that"),
         }
     }
 

@@ -47,7 +47,17 @@ impl World {
             None => {
                 let service = self.any_service();
                 let value = Some(service.clone());
-                (DomainRequest::Bind { service, host, is_proven: true, key, author }, value)
+                (
+                    DomainRequest::Bind {
+                        service,
+                        host,
+                        is_proven: true,
+                        takes_over: true,
+                        key,
+                        author,
+                    },
+                    value,
+                )
             }
         };
         let place = self.clients.domain.service.begin(value, self.now);

@@ -156,8 +156,14 @@ fn shard_of(world: &World, host: &Host) -> GroupId {
 
 fn bind(world: &mut World, service: &ServiceId, host: &Host) -> Script {
     let (service, host, key) = (service.clone(), host.clone(), Some(world.new_key()));
-    let bind =
-        DomainRequest::Bind { service, host, is_proven: true, key, author: Default::default() };
+    let bind = DomainRequest::Bind {
+        service,
+        host,
+        is_proven: true,
+        takes_over: true,
+        key,
+        author: Default::default(),
+    };
     let bound = world.ask(None, &ControlRequest::Domain(bind))?;
     bound.map(drop).map_err(|problem| failure("NoProgress", problem))
 }

@@ -289,8 +289,14 @@ mod tests {
         let (domain, key) = (Domain::new(&mut world), Some(world.new_key()));
         let add = |world: &mut World, is_proven| {
             let (service, host, key) = (first.clone(), domain.host.clone(), key.clone());
-            let bind =
-                DomainRequest::Bind { service, host, is_proven, key, author: Default::default() };
+            let bind = DomainRequest::Bind {
+                service,
+                host,
+                is_proven,
+                takes_over: true,
+                key,
+                author: Default::default(),
+            };
             world.ask(None, &ControlRequest::Domain(bind)).unwrap().err().map(|it| it.code)
         };
         let answers = [false, true].map(|is_proven| add(&mut world, is_proven));

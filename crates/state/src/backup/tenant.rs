@@ -1,17 +1,27 @@
 //! Finding one tenant in the rows of a backup, which are read by the beginnings of their keys.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
+use torpor_model::call::job::SavedJob;
 use torpor_model::domain::Host;
-use torpor_model::secret::Fingerprints;
+use torpor_model::key_value::{Expiry, Write};
+use torpor_model::secret::{Fingerprints, Sealed};
 use torpor_model::tenant::Quotas;
-use torpor_model::{GenerationRecord, Name, ServiceId};
+use torpor_model::{Generation, Name, Release, ServiceId};
 
 use crate::data_account::Account;
+use crate::disk::LogPosition;
+use crate::jobs::saved::OpenJobs;
+use crate::recovery::UNSETTLED;
 use crate::rows::{self, DiskError, Key, Row, Rows, Space};
-use crate::{Standing, catalog, key_value, secrets};
+use crate::spaces::Layout;
+use crate::unsettled::lost_in_backup;
+use crate::{
+    CallRecord, GroupClock, GroupTime, Life, LogSegments, Point, SavedOutcome, Standing, State,
+    catalog, jobs, key_value, secrets,
+};
 
 /// Some rows of one shard.
 pub struct Excerpt(BTreeMap<Bytes, Bytes>);
@@ -19,25 +29,32 @@ pub struct Excerpt(BTreeMap<Bytes, Bytes>);
 /// A service that was not deleted.
 pub struct SavedService {
     pub id: ServiceId,
-    pub current: Arc<GenerationRecord>,
+    pub generation: Generation,
+    /// None if it was being restored, and so has only a part of its data.
+    pub release: Option<Release>,
+    pub is_held: bool,
     pub domains: Vec<Host>,
-    /// Of all secrets that `current` no longer has.
+    /// Of the secrets that had left its history.
     pub former_secrets: Fingerprints,
+    /// Those that only its earlier generations had.
+    pub replaced_secrets: Vec<(String, Sealed)>,
     /// Begins the rows of its data.
     pub data: Bytes,
 }
 
-/// A value of a key-value store.
-pub struct SavedValue {
-    pub store: String,
-    pub key: String,
-    pub value: Bytes,
-    pub expires_unix_ms: Option<u64>,
+/// A piece of a service's data.
+pub enum Saved {
+    Value { store: String, key: String, write: Write },
+    Job(Box<SavedJob>),
 }
 
-/// By the rows of their values, which have yet to come. A service's expiries lie before all of its stores.
-#[derive(Default)]
-pub struct SavedExpiries(BTreeMap<Vec<u8>, u64>);
+/// Puts together the pieces that take several rows.
+pub struct DataReader {
+    now: GroupTime,
+    /// By the rows of their values, which have yet to come. A service's expiries lie before all of its stores.
+    expiries: BTreeMap<Vec<u8>, u64>,
+    jobs: OpenJobs,
+}
 
 impl FromIterator<Row> for Excerpt {
     fn from_iter<T: IntoIterator<Item = Row>>(rows: T) -> Excerpt {
@@ -66,11 +83,11 @@ fn in_order(keys: impl IntoIterator<Item = Key>) -> Vec<Bytes> {
 }
 
 impl Excerpt {
-    /// What the next three need.
+    /// What the next three need, and [`Excerpt::end`].
     pub fn prefixes_of_tenant(tenant: &Name) -> Vec<Bytes> {
         let named = [Space::Standing, Space::Listing].map(|it| Key::new(it).name(tenant.as_str()));
         let own = [Space::Tenant, Space::QuotaAccount].map(|it| Key::of_tenant(it, tenant));
-        in_order(named.into_iter().chain(own))
+        in_order(named.into_iter().chain(own).chain([Key::new(Space::Clock)]))
     }
 
     pub fn standing(&self, tenant: &Name) -> Result<Standing, DiskError> {
@@ -97,16 +114,21 @@ impl Excerpt {
     }
 
     pub fn service(&self, id: ServiceId) -> Result<Option<SavedService>, DiskError> {
-        let Some(current) = catalog::current(self, &id)?.filter(|it| it.release.is_some()) else {
-            return Ok(None);
-        };
+        let (current, life) = Life::load(self, &id)?;
+        let Some(current) = current.filter(|_| life.exists()) else { return Ok(None) };
         let epoch = Account::load(self, &id)?.epoch;
-        let data = Key::of_service(Space::Values, &id).number(epoch.0).0.into();
-        let (mut former_secrets, history) =
-            (secrets::former(self, &id)?, catalog::history(self, &id, catalog::NEWEST).beyond(1)?);
-        secrets::gone(&current, history.iter().map(|it| &*it.record))
-            .for_each(|(name, sealed)| former_secrets.add(name, sealed));
-        Ok(Some(SavedService { id, current, domains: Vec::new(), former_secrets, data }))
+        let history = catalog::history(self, &id, catalog::NEWEST).beyond(1)?;
+        let replaced = secrets::gone(&current, history.iter().map(|it| &*it.record));
+        Ok(Some(SavedService {
+            generation: current.generation,
+            release: current.release.clone().filter(|_| !matches!(life.state, State::Filling(_))),
+            is_held: life.is_held,
+            domains: Vec::new(),
+            former_secrets: secrets::former(self, &id)?,
+            replaced_secrets: replaced.map(|(name, it)| (name.clone(), it.clone())).collect(),
+            data: Key::of_service(Space::Values, &id).number(epoch.0).0.into(),
+            id,
+        }))
     }
 
     /// What [`Excerpt::domains`] needs. A domain lies in the shard of its own name.
@@ -120,28 +142,66 @@ impl Excerpt {
     }
 }
 
-impl SavedService {
-    /// For a row under `data`. None if it is a job's or an expiry, as only those lie under a name that no store can have.
-    pub fn value(
-        &self,
-        row: Row,
-        expiries: &mut SavedExpiries,
-    ) -> Result<Option<SavedValue>, DiskError> {
-        let names = str::from_utf8(&row.key[self.data.len()..]);
-        if row.key[self.data.len()..].starts_with(b"#") {
-            expiries.0.extend(key_value::expiry_in(&row, &self.data)?);
+impl Excerpt {
+    /// The last entry of a shard whose rows end with the one at `index`, and the time on its clock.
+    pub fn end(&self, index: u64) -> Result<(Point, GroupTime), DiskError> {
+        let (segment, position) =
+            (LogSegments::load(self)?.current, LogPosition { term: 0, index });
+        Ok((Point { segment, position }, GroupClock::load(self)?.now))
+    }
+}
+
+impl DataReader {
+    /// For a shard whose clock showed `now`.
+    pub fn new(now: GroupTime) -> DataReader {
+        DataReader { now, expiries: BTreeMap::new(), jobs: OpenJobs::default() }
+    }
+
+    /// Takes each row under a service's `data` in turn.
+    pub fn read(&mut self, data: &Bytes, row: Row) -> Result<Option<Saved>, DiskError> {
+        let names = &row.key[data.len()..];
+        if let Some([0, name @ ..]) = names.strip_prefix(jobs::STORE.as_bytes()) {
+            return Ok(self
+                .jobs
+                .read((name, &row.value), self.now)?
+                .map(|it| Saved::Job(it.into())));
+        }
+        // No store can have such a name.
+        if names.starts_with(b"#") {
+            self.expiries.extend(key_value::expiry_in(&row, data)?);
             return Ok(None);
         }
-        let (store, key) = names
+        let (store, key) = str::from_utf8(names)
             .ok()
             .and_then(|it| it.split_once('\0'))
             .ok_or_else(|| DiskError::Damaged("a value has no store or no key".into()))?;
-        let expires_unix_ms = expiries.0.remove(&row.key[..]);
-        Ok(Some(SavedValue {
-            store: store.into(),
-            key: key.into(),
-            value: row.value,
-            expires_unix_ms,
-        }))
+        let expiry = self.expiries.remove(&row.key[..]).map_or(Expiry::Never, Expiry::AtUnixMs);
+        let write = Write::Set(row.value, expiry);
+        Ok(Some(Saved::Value { store: store.into(), key: key.into(), write }))
     }
+}
+
+/// Begin the rows that [`outcome_in`] reads.
+pub fn prefixes_of_outcomes() -> Vec<Bytes> {
+    vec![vec![Space::Call as u8].into(), vec![UNSETTLED, Space::Call as u8].into()]
+}
+
+/// The key whose record the row is, in a shard whose clock showed `now`, and the generation that it ran.
+pub fn outcome_in(
+    row: &Row,
+    tenant: &Name,
+    now: GroupTime,
+) -> Result<Option<(Name, Generation, SavedOutcome)>, DiskError> {
+    let key = row.key.strip_prefix(&[UNSETTLED]).unwrap_or(&row.key);
+    let mut names = Layout::Service.names(key).unwrap_or_default().split(|byte| *byte == 0);
+    if names.next() != Some(tenant.as_str().as_bytes()) {
+        return Ok(None);
+    }
+    let mut next = || str::from_utf8(names.next()?).ok();
+    let named = (|| Some((next()?.parse().ok()?, next()?.parse().ok()?)))();
+    let (service, key) = named.ok_or_else(|| DiskError::Damaged("a key has no name".into()))?;
+    let CallRecord { request, generation, kept_until, recorded, .. } = rows::decode(&row.value)?;
+    let recorded = recorded.unwrap_or_else(|| lost_in_backup().into());
+    let kept_for = Duration::from_millis(kept_until.0.saturating_sub(now.0));
+    Ok(Some((service, generation, SavedOutcome { key, request, recorded, kept_for })))
 }

@@ -53,6 +53,8 @@ pub enum DomainCommand {
     Retire { retirement: Retirement, shard: Hash },
     /// To the service's shard, once no entry can use any of its old domains.
     Close(Retirement),
+    /// `Stored`. As the operator's `Bind`, but only of a name that no other service has.
+    BindIfFree { host: Host, binding: Binding, token: Token },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -257,7 +259,9 @@ impl DomainCommand {
     /// Given the service that its name leads to.
     fn is_in_effect(&self, owner: &Option<ServiceId>) -> bool {
         match self {
-            DomainCommand::Bind { binding, .. } => owner.as_ref() == Some(&binding.service),
+            DomainCommand::Bind { binding, .. } | DomainCommand::BindIfFree { binding, .. } => {
+                owner.as_ref() == Some(&binding.service)
+            }
             DomainCommand::Unbind { service, .. } => owner.as_ref() != Some(service),
             _ => false,
         }
@@ -300,6 +304,19 @@ impl DomainCommand {
                 let author = Author { token: *author, unix_ms: binding.created_unix_ms };
                 once(rows, (host, &binding.service.tenant), (author, *token), &|rows| {
                     bind(rows, host, binding, *is_proven, leaves_traces)
+                })
+            }
+            DomainCommand::BindIfFree { host, binding, token } => {
+                let author = Author { token: None, unix_ms: binding.created_unix_ms };
+                once(rows, (host, &binding.service.tenant), (author, *token), &|rows| match owner(
+                    rows, host,
+                )?
+                .filter(|it| *it != binding.service)
+                {
+                    Some(other) => {
+                        Ok(Err(Code::Conflict.because(format_args!("{other} has {host} now"))))
+                    }
+                    None => bind(rows, host, binding, true, leaves_traces),
                 })
             }
             DomainCommand::Unbind { host, service, token, author } => {

@@ -9,7 +9,9 @@ use torpor_model::{Code, Generation, Problem, ServiceId};
 use super::{DomainResponse, bindings, replace};
 use crate::map::Hash;
 use crate::rows::{DiskError, Key, Rows, RowsMut, Space};
-use crate::{MissingStandings, ShardResponse, Standing, StoredGeneration, catalog, not_found};
+use crate::{
+    Life, MissingStandings, ShardResponse, Standing, State, StoredGeneration, catalog, not_found,
+};
 
 /// Of one shard's retirements, so many are carried out at once.
 const AT_ONCE_MAX: usize = 32;
@@ -43,9 +45,9 @@ pub(crate) fn vouch(
     // The mark decides if the history does not go back so far.
     let mut exists = marked_since(rows, service)?.is_some_and(|first| first <= since);
     for stored in catalog::history(rows, service, catalog::NEWEST) {
-        let StoredGeneration { record, .. } = crate::rows::decode(&stored?)?;
-        if record.release.is_none() || record.generation <= since {
-            exists = record.release.is_some();
+        let (StoredGeneration { record, .. }, state) = State::in_row(&stored?)?;
+        if state == State::Deleted || record.generation <= since {
+            exists = state != State::Deleted;
             break;
         }
     }
@@ -61,7 +63,8 @@ pub(super) fn open(
     if let Some(refusal) = Standing::load(rows, &service.tenant)?.refusal(&service.tenant) {
         return Ok(ShardResponse::Rejected(refusal));
     }
-    let Some(live) = catalog::current(rows, service)?.filter(|it| it.release.is_some()) else {
+    let (current, life) = Life::load(rows, service)?;
+    let Some(live) = current.filter(|_| life.exists()) else {
         return Ok(ShardResponse::Rejected(not_found(service)));
     };
     match keeps_since {

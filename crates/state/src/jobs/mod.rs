@@ -17,16 +17,18 @@
 mod index;
 mod operations;
 mod queue;
+pub(crate) mod saved;
 pub(crate) mod ticks;
 mod visit;
 
 use serde::{Deserialize, Serialize};
 use torpor_model::call::job::{JobId, JobRequest};
-use torpor_model::{GenerationRecord, ServiceId};
+use torpor_model::{Generation, GenerationRecord, ServiceId};
 
 pub use self::index::{IndexPage, IndexPlace};
 pub(crate) use self::index::{first as first_indexed, page as index_page};
 pub(crate) use self::operations::{growth_bytes_max, read, write};
+pub(crate) use self::queue::STORE;
 use self::queue::{Head, Queue, Time};
 pub use self::visit::{Abandoned, Ended, JobsCommand, Tokens, Verdict, Visit};
 use crate::data_account::Account;
@@ -55,8 +57,9 @@ pub struct Prospect {
     pub timer_ms: Option<u64>,
     /// By this entry.
     pub claimed: Vec<Claimed>,
-    /// The tenant's last order and its last deletion, which tell its ownership of its name.
-    pub owner: (u64, u64),
+    /// The tenant's last order and its last deletion, which tell its ownership of its name, and the first
+    /// generation that may reach these jobs.
+    pub owner: (u64, u64, Generation),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -100,7 +103,7 @@ pub(crate) fn index_expiry(
     Queue::open_or_begin(rows, data, Time { unix_ms, group })?.close(rows).map(drop)
 }
 
-/// What the records of ended jobs add to the service's data. Nobody would miss them.
+/// What the records of ended jobs add to the service's data.
 pub(crate) fn ended_bytes(rows: &impl Rows, service: &ServiceId) -> Result<u64, DiskError> {
     Ok(Head::load(rows, service)?.map_or(0, |head| head.ended_bytes))
 }

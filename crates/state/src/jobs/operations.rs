@@ -4,6 +4,7 @@ use torpor_model::call::job::{Cursor, JobCall, JobId, JobOp, JobPage, JobReply, 
 use torpor_model::{Code, Problem, ServiceId};
 
 use super::queue::{Job, Lane, OPEN_BYTES, Place, Queue, RECORD_BYTES, Time};
+use super::saved;
 use super::visit::still_acts_ms;
 use crate::GroupTime;
 use crate::data_account::Account;
@@ -18,6 +19,9 @@ const DONE_QUOTA_PARTS: u64 = 8;
 pub(crate) fn growth_bytes_max(call: &JobCall) -> u64 {
     match &call.op {
         JobOp::Send(job) => crate::size_of(job) as u64 + RECORD_BYTES + OPEN_BYTES,
+        JobOp::Restore(jobs) => {
+            crate::size_of(jobs) as u64 + jobs.len() as u64 * (RECORD_BYTES + OPEN_BYTES)
+        }
         _ => 0,
     }
 }
@@ -69,6 +73,10 @@ pub(crate) fn write(
                 }
             }
             JobReply::Job(job.status(id), None)
+        }
+        JobOp::Restore(jobs) => {
+            saved::restore(rows, &mut queue, jobs, quota_bytes)?;
+            JobReply::Sent(None)
         }
         JobOp::Get(_) | JobOp::List { .. } => unreachable!("a read is sent as a query"),
     };

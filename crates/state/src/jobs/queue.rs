@@ -24,7 +24,7 @@ use crate::timing::max_elapsed;
 use crate::{GroupTime, Token, catalog};
 
 /// No manifest can grant a store of this name.
-const STORE: &str = "#jobs";
+pub(crate) const STORE: &str = "#jobs";
 const METHOD_BYTES_MAX: usize = 16;
 const PATH_BYTES_MAX: usize = 96;
 /// A job's record and its row in a lane, apart from its path and its key.
@@ -178,7 +178,7 @@ impl Job {
         }
     }
 
-    fn record_bytes(&self) -> u64 {
+    pub fn record_bytes(&self) -> u64 {
         RECORD_BYTES + (self.method.len() + self.path.len() + crate::size_of(&self.key)) as u64
     }
 
@@ -424,6 +424,20 @@ impl<'a> Queue<'a> {
         self.request_key(id).put(rows, request)?;
         let (lane, time) = (job.lane, job.due_ms);
         self.join(rows, id, &mut job, lane, time)
+    }
+
+    /// Takes the record of a job that ended elsewhere.
+    pub fn add_ended(
+        &mut self,
+        rows: &mut impl RowsMut,
+        id: JobId,
+        mut job: Job,
+        kept_for: Duration,
+    ) -> Result<(), DiskError> {
+        self.account.bytes += job.record_bytes();
+        self.head.ended_bytes += job.record_bytes();
+        let (lane, until) = (job.lane, self.time.group + kept_for);
+        self.join(rows, id, &mut job, lane, until.0)
     }
 
     /// Stores a job, in another lane.

@@ -175,7 +175,8 @@ impl Visit {
                 claimed = claim(rows, &mut queue, Tokens { count, ..tokens }, request_bytes)?;
             }
         }
-        Ok(Prospect { claimed, owner: (standing.number, standing.deletion), ..queue.close(rows)? })
+        let owner = (standing.number, standing.deletion, queue.account.first_allowed());
+        Ok(Prospect { claimed, owner, ..queue.close(rows)? })
     }
 }
 

@@ -67,6 +67,17 @@ pub(crate) fn apply(
 }
 
 impl Command {
+    /// The rules of the earlier release that logged it, if it is such a change.
+    pub(crate) fn legacy_change(&self) -> Option<Rules> {
+        match self {
+            Command::AnonymousChange(_) => Some(Rules::V0_1),
+            Command::Change0_3(_) => Some(Rules::V0_3),
+            Command::Change0_4(_) => Some(Rules::V0_4),
+            Command::Change0_6(_) => Some(Rules::Current),
+            _ => None,
+        }
+    }
+
     /// The present form of a command that has only gained a field since it was logged.
     pub(crate) fn updated(self) -> Command {
         match self {

@@ -9,6 +9,7 @@
 //! An old entry must apply as it did, since a replica may apply it late. So rows change their meaning only at the
 //! entries of the [migration], and [`Rules`] tells the code of each kind of row which release logged an entry.
 
+pub(crate) mod changes;
 mod commands;
 pub(crate) mod countersign;
 pub(crate) mod deletions;

@@ -1,5 +1,8 @@
 //! `torpor tenant restore`.
 
+mod rivals;
+mod work;
+
 use std::io::Read;
 use std::net::TcpListener;
 use std::process::Stdio;
@@ -90,7 +93,7 @@ fn a_deleted_tenant_comes_back_whole_and_no_other_is_touched() {
     assert!(contents(&cluster, "default") == before);
     visit(&cluster, "www.example.test", "/").text();
     assert_eq!(visit(&cluster, "app.other.localhost", "/").status, 404);
-    assert_eq!(cluster.cli(&["history", "app", "--json"]).json().as_array().unwrap().len(), 1);
+    assert_eq!(cluster.cli(&["history", "app", "--json"]).json().as_array().unwrap().len(), 2);
 
     // Nothing tells the restored tenant from a stranger who has taken the name.
     restore(&cluster, &["--number", "1", "--key", ".torpor"]).fails(4, "--as");
@@ -197,38 +200,54 @@ fn a_canary_that_cannot_deploy_leaves_the_stable_revision_serving() {
     assert_eq!(guest(&cluster, 0, "app", "kv default get k"), "saved");
 }
 
-/// Replaces `app` through a proxy, and kills the command once the node has answered so many of its changes.
-/// Returns whether it had not ended by then.
-fn is_killed_after(cluster: &Cluster, changes: usize) -> bool {
+/// Starts a restore whose requests go through `proxy`. That gets each one's first line and a way to the node, and gives
+/// the answer, or none for good.
+fn through_proxy(
+    cluster: &Cluster,
+    flags: &[&str],
+    mut proxy: impl FnMut(&str, &dyn Fn() -> Vec<u8>) -> Option<Vec<u8>> + Send + 'static,
+) -> Owned {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let address = listener.local_addr().unwrap().to_string();
-    let (node, (stopped, has_stopped)) =
-        (cluster.file.nodes[0].control.clone(), mpsc::sync_channel(1));
+    let (address, node) =
+        (listener.local_addr().unwrap().to_string(), cluster.file.nodes[0].control.clone());
     std::thread::spawn(move || {
-        let mut left = changes;
         for client in listener.incoming() {
-            let (mut client, mut node) = (client.unwrap(), raw::connect(&node));
+            let mut client = client.unwrap();
             let request = read_request(&client);
-            let line = request.iter().position(|it| *it == b'\n').unwrap() + 1;
-            raw::send(
-                &mut node,
-                &[&request[..line], b"connection: close\r\n", &request[line..]].concat(),
-            );
-            let mut answer = Vec::new();
-            node.read_to_end(&mut answer).unwrap();
-            left -= usize::from(!request.starts_with(b"GET"));
-            if left == 0 {
-                return stopped.send(client).unwrap();
+            let (line, rest) =
+                request.split_at(request.iter().position(|it| *it == b'\n').unwrap() + 1);
+            let forward = || {
+                let (mut node, mut answer) = (raw::connect(&node), Vec::new());
+                raw::send(&mut node, &[line, b"connection: close\r\n", rest].concat());
+                node.read_to_end(&mut answer).unwrap();
+                answer
+            };
+            match proxy(str::from_utf8(line).unwrap(), &forward) {
+                Some(answer) => raw::send(&mut client, &answer),
+                None => return drop(client.read(&mut [0])),
             }
-            raw::send(&mut client, &answer);
         }
     });
+    let mut command = cluster.command(&["tenant", "restore", "saved", "default"]);
+    command.args(flags).args(["--server", &address]).env("TORPOR_TOKEN", &cluster.file.token);
+    Owned::spawn(command.stdout(Stdio::null()).stderr(Stdio::null()))
+}
+
+/// Replaces `app`, and kills the command once the node has answered so many of its changes. Returns whether it had
+/// not ended by then.
+fn is_killed_after(cluster: &Cluster, mut changes: usize) -> bool {
+    let (stopped, has_stopped) = mpsc::sync_channel(1);
     let mut command =
-        cluster.command(&["tenant", "restore", "saved", "default", "--service", "app"]);
-    command.args(["--replace", "--server", &address]).env("TORPOR_TOKEN", &cluster.file.token);
-    let mut command = Owned::spawn(command.stdout(Stdio::null()).stderr(Stdio::null()));
+        through_proxy(cluster, &["--service", "app", "--replace"], move |line, forward| {
+            let answer = forward();
+            changes -= usize::from(!line.starts_with("GET"));
+            if changes == 0 {
+                stopped.send(()).unwrap();
+            }
+            (changes > 0).then_some(answer)
+        });
     wait_for("the last change", || match has_stopped.try_recv() {
-        Ok(_unanswered) => Some(!command.stop(Signal::KILL).success()),
+        Ok(()) => Some(!command.stop(Signal::KILL).success()),
         Err(_) => command.ended().inspect(|it| assert!(it.success())).map(|_| false),
     })
 }
@@ -251,7 +270,8 @@ fn a_replacement_that_is_killed_after_any_change_keeps_a_hold_and_a_domain() {
         is_held();
         // It has the old data, or takes no call, or is whole.
         let is_old = export(&cluster, "default", "default").contains("wrong");
-        if release(&cluster, "default", "app") != saved {
+        let found = cluster.control(0, "S/app").send();
+        if found.status == 404 || found.json(200)["release"] != saved {
             let flags = ["--service", "app", "--replace"];
             restore(&cluster, &flags[..2 + usize::from(is_old)]).ok();
         }
@@ -283,7 +303,7 @@ fn a_restore_that_cannot_succeed_says_what_comes_first_and_erases_nothing() {
     restore(&cluster, &["--service", "app"]).fails(4, "`torpor rollback`");
     let all = restore(&cluster, &[]);
     assert!(!all.stderr.contains("again"), "{all:?}");
-    all.fails(5, "app: not restored");
+    all.fails(5, "app is not restored");
     for service in ["bare", "other"] {
         assert_eq!(guest(&cluster, 0, service, "kv default keys"), "");
     }
@@ -298,11 +318,10 @@ fn a_restore_that_cannot_succeed_says_what_comes_first_and_erases_nothing() {
 fn only_the_operator_restores_a_service() {
     let cluster = Cluster::start(1);
     cluster.deploy_hello("hi");
-    let routes = release(&cluster, "default", "hello")["stable"]["routes"].take();
     let token = cluster.cli(&["tenant", "token", "default", "--json"]).json();
     let ask = cluster.anonymous(0, "/v1/tenants/default/services/hello/restore");
     let ask = ask.header("authorization", &format!("Bearer {}", token["token"].as_str().unwrap()));
-    ask.post(json!({"stable": {"routes": routes}}).to_string()).send().problem(403, "forbidden");
+    ask.post(r#"{"replace": true}"#).send().problem(403, "forbidden");
 }
 
 #[test]
@@ -314,11 +333,14 @@ fn a_schedule_that_only_an_earlier_release_could_deploy_is_restored() {
     let change = |path, body: Value| cluster.control(0, path).post(body.to_string()).send();
     let refusal = change("S/hello/generations", revision.clone()).problem(400, "invalid_request");
     assert!(refusal.contains("two meanings"), "{refusal}");
-    assert_eq!(change("S/hello/restore", json!({ "stable": revision })).status, 201);
+    let begun = change("S/hello/restore", json!({"replace": true})).json(201)["generation"].take();
+    let finish = cluster.control(0, &format!("S/hello/restore/{begun}/release"));
+    finish.post(json!({ "stable": revision }).to_string()).send().json(201);
+    let saved = release(&cluster, "default", "hello");
     cluster.cli(&["cluster", "backup", "saved"]).ok();
 
-    restore(&cluster, &["--as", "copy"]).json();
-    let copy = release(&cluster, "copy", "hello");
-    assert_eq!(copy["stable"]["schedules"][0]["cron"], "0 3 * * 1/2");
-    assert_eq!(copy, release(&cluster, "default", "hello"));
+    cluster.cli(&["delete", "hello", "--purge"]).ok();
+    restore(&cluster, &[]).json();
+    assert_eq!(saved["stable"]["schedules"][0]["cron"], "0 3 * * 1/2");
+    assert_eq!(saved, release(&cluster, "default", "hello"));
 }

@@ -110,6 +110,24 @@ fn a_restore_that_erases_a_service_closes_its_connections() {
     assert_eq!(subscribed.next(), Err(1001));
 }
 
+#[test]
+fn a_node_that_misses_a_delete_and_the_next_deploy_still_closes_the_old_connections() {
+    let cluster = serving(3);
+    let mut clients = Vec::from_iter(cluster.nodes().map(|node| open(&cluster, node, "/ws/")));
+    expect_refusals();
+    signal(cluster.pid(2), Signal::STOP);
+    let routes =
+        cluster.control(0, "S/chat").send().json(200)["release"]["stable"]["routes"].take();
+    let deploy = serde_json::json!({"routes": routes, "websockets": true}).to_string();
+    let changes = [
+        cluster.control(0, "S/chat?purge=true").method("DELETE").key("purge"),
+        cluster.control(0, "S/chat/generations").post(deploy).key("deploy"),
+    ];
+    changes.iter().for_each(|it| wait_until("the change", || it.send().status < 300));
+    signal(cluster.pid(2), Signal::CONT);
+    clients.iter_mut().for_each(|it| assert_eq!(it.next(), Err(1001)));
+}
+
 fn assert_spread(clients: Vec<Client>) {
     let ends = std::thread::scope(|scope| {
         let wait = |mut it: Client| scope.spawn(move || (it.next(), Instant::now()));

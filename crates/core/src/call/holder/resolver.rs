@@ -114,6 +114,17 @@ impl Resolver {
         Some((self.at_hand(service, io)?, lease_ends))
     }
 
+    /// The route that a call would get now, if this node has it in memory.
+    pub fn present(
+        &mut self,
+        service: &ServiceId,
+        leases: &RouteLeases,
+        io: &mut Io,
+    ) -> Option<Arc<Route>> {
+        let sublet = leases.subleases.route(service, io.now).map(|(_, route)| route.clone());
+        self.current(service, leases, io).map(|(route, _)| route).or(sublet)
+    }
+
     /// The longest that a recent call may take, whichever replica has it, and the same if that replica
     /// was no further behind than this one when the call came, `age` ago.
     pub fn timeout_of(
@@ -286,14 +297,14 @@ fn pin(
         return accepted.reject(problem, io);
     }
     let service = &accepted.call.service;
-    let Some((record, release)) = route.as_ref().and_then(|it| Some((it, it.release.as_ref()?)))
-    else {
+    let Some(record) = route.as_ref().filter(|it| it.life.exists()) else {
         let problem = state::not_found(service);
         return unrouted(accepted, problem, None, io);
     };
-    if let Some(refusal) = record.cause.refusal(service) {
+    if let Some(refusal) = record.life.refusal(service) {
         return accepted.reject(refusal, io);
     }
+    let release = record.release.as_ref().expect("a service that serves has one");
     let binding = match bind(&accepted.call, release, || io.draw()) {
         Ok(binding) => binding,
         Err(problem) => return accepted.reject(problem, io),
@@ -349,7 +360,7 @@ fn pin(
     if is_forwarded && accepted.call.key.is_none() {
         start_by = start_by.min(accepted.given_up_at());
     }
-    if let Err(problem) = binding.present(&mut accepted.call, record.ownership, &io.config.domain) {
+    if let Err(problem) = binding.present(&mut accepted.call, record.floor(), &io.config.domain) {
         return accepted.reject(problem, io);
     }
     let (record, stops_at, acts_until) = (record.clone(), accepted.deadline.at(), Instant(0));

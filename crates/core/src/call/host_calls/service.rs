@@ -47,7 +47,6 @@ pub(super) fn prepare(
     pass_trace(&parent.request, &mut request);
     request.headers.push(header::CALLER, parent.service.service.as_str());
     request.headers.push(header::DEPTH, depth.to_string());
-    caller_owner::pass(&pinned.record, &mut request);
 
     // A service with that name was reachable before, and stays so for those that are granted it.
     let is_granted = pinned.revision().capabilities.allowed_services.contains(&service)
@@ -60,6 +59,7 @@ pub(super) fn prepare(
     } else {
         (Kind::Service, ServiceId { tenant: parent.service.tenant.clone(), service })
     };
+    caller_owner::pass(&pinned.record, service == parent.service, &mut request);
     let id = RequestId::of_call(Origin::Service, io.number());
     let ids = parent.ids.of_callee(io.draw_for(id));
     Ok((id, Call { ids, key, timeout, ..Call::new(kind, service, request) }))

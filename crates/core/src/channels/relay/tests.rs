@@ -13,7 +13,7 @@ fn publish(number: u64) -> Arc<Publish> {
     let items = vec![Item { channel: "a".parse().unwrap(), websocket: None, stream: None }];
     let (token, (generation, ownership)) =
         (Token { incarnation: Incarnation(1), number }, Default::default());
-    Arc::new(Publish { token, service, generation, ownership, items })
+    Arc::new(Publish { token, service, generation, ownership, floor: generation, items })
 }
 
 /// With one subscriber, and an epoch that was raised in this term.

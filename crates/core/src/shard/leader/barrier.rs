@@ -39,9 +39,11 @@ impl Scope {
             Op::Query(
                 Query::Growth(change) | Query::GrowthWithin(change, _) | Query::Recipe(change),
             ) => Some(one(&change.service)),
-            Op::Query(Query::Generations { service, .. } | Query::Schedules { service }) => {
-                Some(one(service))
-            }
+            Op::Query(
+                Query::Generations { service, .. }
+                | Query::Life { service }
+                | Query::Schedules { service },
+            ) => Some(one(service)),
             Op::Query(
                 Query::Services { tenant, .. }
                 | Query::Survey(Survey {

@@ -1,7 +1,6 @@
 //! What a leader does for its [relay](crate::channels): it raises the epoch, has a quorum confirm it, and tells of
 //! services that may have ended.
 
-use torpor_model::Cause;
 use torpor_model::tenant::TenantState;
 use torpor_state::map::NodeId;
 use torpor_state::{Applied, Command};
@@ -36,8 +35,7 @@ impl Leader {
             self.relay.epoch_raised(epoch);
         }
         if let Some((id, route)) = &applied.route
-            && (route.release.as_ref().is_none_or(|it| it.is_filling())
-                || route.cause == Cause::Hold)
+            && route.life.refusal(id).is_some()
         {
             self.relay.recheck(&id.tenant, Some(&id.service));
         }

@@ -31,6 +31,7 @@ fn applied(work_bytes: usize) -> Applied {
         migration: None,
         channel_epoch: None,
         segment: 0,
+        undoes_writes: false,
         earlier_timeout: None,
         found: ShardResponse::Nothing,
         route: None,

@@ -92,7 +92,7 @@ fn firings_and_attempts_come_over_https_to_a_name_that_clients_know() {
         let mut call = call(kind, &[(FORWARDED_PROTO, "http")]);
         call.request.authority = authority.into();
         let binding = bind(&call, &release, || 0).unwrap();
-        binding.present(&mut call, Ownership::default(), "d").unwrap();
+        binding.present(&mut call, Generation(0), "d").unwrap();
         let protos = Vec::from_iter(call.request.headers.get_all(FORWARDED_PROTO));
         assert_eq!((call.request.scheme, &protos[..]), (Scheme::Https, &[&b"https"[..]][..]));
         call.request.authority

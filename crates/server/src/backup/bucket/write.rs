@@ -386,7 +386,7 @@ impl BucketWriter {
         objects.extend(sent);
         run.count(|it| it.rows = manifest.rows());
         manifest.number = Some(number);
-        manifest.signature = ask_signature(&manifest, post).await?;
+        manifest.signature = ask_signature(&manifest, post).await?.signature;
         ensure!(
             manifest.signature.is_some(),
             "the node has no secrets.key to sign it with, so a restore would refuse it: see `torpor secret key`"

@@ -73,8 +73,15 @@ impl ControlEdge {
                         hold::check_domain(&steps, &service.tenant, &host).await?;
                     }
                     let (service, host, key) = (service.clone(), host.clone(), key.clone());
-                    ask(DomainRequest::Bind { service, host, is_proven, key, author: author() })
-                        .await
+                    ask(DomainRequest::Bind {
+                        service,
+                        host,
+                        is_proven,
+                        takes_over: true,
+                        key,
+                        author: author(),
+                    })
+                    .await
                 };
                 let mut bound = bind(is_operator).await;
                 if bound.as_ref().is_err_and(|it| it.code == Code::DomainUnproven) {

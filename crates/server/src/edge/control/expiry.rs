@@ -17,6 +17,7 @@ use torpor_model::{Code, Instant, Problem};
 use torpor_state::timing::SENT_ERROR_MAX;
 use torpor_state::{Survey, Token};
 
+use super::restore::RestoreRoute;
 use super::route::Route;
 use super::unix_ms;
 use crate::driver::Steps;
@@ -43,7 +44,9 @@ pub(super) fn age(head: &Parts) -> Result<Option<Duration>, Problem> {
 pub(super) fn refuse_held(head: &Parts, route: &Route) -> Result<(), Problem> {
     let Some(age) = age(head)? else { return Ok(()) };
     let retention = match route {
-        Route::Store(..) | Route::Jobs(..) => Token::OWNER_RETENTION,
+        Route::Store(..) | Route::Jobs(..) | Route::Restore(_, RestoreRoute::Fill(_)) => {
+            Token::OWNER_RETENTION
+        }
         _ => Token::CLIENT_RETENTION,
     };
     if age + RETRY_TIME_MAX < retention {

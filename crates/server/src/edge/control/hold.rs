@@ -2,23 +2,26 @@
 //!
 //! A request that began before the hold was acknowledged may still take effect.
 
+use std::sync::Arc;
+
 use torpor_core::control::{ControlReply, ControlRequest, DomainRequest};
 use torpor_model::domain::Host;
-use torpor_model::{Code, GenerationRecord, Name, Problem, ServiceId};
+use torpor_model::{Code, Name, Problem, ServiceId};
+use torpor_state::Route;
 
 use super::author;
 use crate::driver::{ControlSeat, Steps};
 
-/// The service's present generation, and why the seat's token may not change what the service has.
+/// The service's route, and why the seat's token may not change what the service has.
 pub(super) async fn read(
     seat: ControlSeat<'_>,
     service: &ServiceId,
-) -> Result<(Box<GenerationRecord>, Option<Problem>), Problem> {
+) -> Result<(Arc<Route>, Option<Problem>), Problem> {
     let is_tenant = author(&seat).is_some();
-    let reply = seat.ask(ControlRequest::Service { service: service.clone() }, None).await?;
-    let ControlReply::Generation(record) = reply else { unreachable!("{reply:?} for a service") };
-    let refusal = record.cause.refusal(service).filter(|_| is_tenant);
-    Ok((record, refusal))
+    let reply = seat.ask(ControlRequest::Life { service: service.clone() }, None).await?;
+    let ControlReply::Route(route) = reply else { unreachable!("{reply:?} for a service") };
+    let refusal = route.life.hold(service).filter(|_| is_tenant);
+    Ok((route, refusal))
 }
 
 pub(super) async fn check(steps: &Steps<'_>, service: &ServiceId) -> Result<(), Problem> {

@@ -21,6 +21,7 @@ mod preparing;
 mod recovery;
 mod render;
 mod requests;
+mod restore;
 mod room;
 mod route;
 mod schedules;
@@ -46,7 +47,7 @@ use torpor_core::control::{Bearer, ControlRequest};
 use torpor_core::telemetry::calls::Question;
 use torpor_fair::{Budget, Tenant};
 use torpor_model::api::{Change, PRUNE_KEEP_DEFAULT, PruneBody, SENT_HEADER};
-use torpor_model::limits::{CHANGE_BYTES_MAX, COMPONENT_BYTES_MAX, RESTORE_BYTES_MAX};
+use torpor_model::limits::{CHANGE_BYTES_MAX, COMPONENT_BYTES_MAX};
 use torpor_model::routing::{DELAY_HEADER, is_avoided};
 use torpor_model::secret::SecretKey;
 use torpor_model::tenant::{Scope, TokenId};
@@ -302,10 +303,8 @@ impl ControlEdge {
                 self.check_schedules(&service, &asked, &seat).await?;
                 change(head, &seat, service, asked)?
             }
-            Route::Restore(service) => {
-                let body = self.read(&mut seat, body, RESTORE_BYTES_MAX, JSON_TIME_MAX).await?;
-                let asked = parse::restore(&body, |name, value| self.seal(&service, name, value))?;
-                change(head, &seat, service, asked)?
+            Route::Restore(service, route) => {
+                return Box::pin(self.restore((service, route), seat, head, body)).await;
             }
             Route::Delete(service) => change(head, &seat, service, parse::delete(head)?)?,
         };

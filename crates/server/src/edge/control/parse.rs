@@ -4,7 +4,7 @@ use http::header::{IF_MATCH, IF_NONE_MATCH};
 use http::request::Parts;
 pub(super) use torpor_http::parse::{PAGE_ITEMS_DEFAULT, object, page_among, settings};
 use torpor_model::activity::Window;
-use torpor_model::api::{Change, ChangeBody, RestoreBody};
+use torpor_model::api::{Change, ChangeBody};
 use torpor_model::secret::Sealed;
 use torpor_model::{Generation, Invalid, Name, Problem, ServiceId};
 
@@ -15,13 +15,6 @@ pub(super) fn change(
     seal: impl Fn(&str, &str) -> Result<Sealed, Invalid>,
 ) -> Result<Change, Problem> {
     Change::sealing(object::<ChangeBody>(body)?, seal).map_err(invalid)
-}
-
-pub(super) fn restore(
-    body: &[u8],
-    seal: impl Fn(&str, &str) -> Result<Sealed, Invalid>,
-) -> Result<Change, Problem> {
-    object::<RestoreBody>(body)?.sealing(seal).map_err(invalid)
 }
 
 /// Browsers cannot call a host that is no part of a valid URL, and JavaScript traps on its requests.

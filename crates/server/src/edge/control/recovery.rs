@@ -10,7 +10,7 @@ use torpor_model::recovery::RecoverBody;
 use torpor_model::{Code, Problem};
 
 use super::{ControlEdge, parse, render, unix_ms};
-use crate::backup::{CodeAsk, REQUESTS, Report, RowsAnswer};
+use crate::backup::{CodeAsk, REQUESTS, Report, RowsAnswer, Signer};
 use crate::driver::ControlSeat;
 use crate::edge::{Answer, Body, answer_of, invalid};
 use crate::metrics::Reading;
@@ -155,9 +155,13 @@ impl ControlEdge {
             }
             RecoveryRoute::Sign => {
                 let checksum = REQUESTS.decode(&body).map_err(malformed)?;
-                let signature =
-                    self.secret_key.as_ref().map(|it| secret_key::sign_backup(it, checksum));
-                Ok(answer_of(StatusCode::OK, BINARY, REQUESTS.encode(&signature)))
+                let key = self.secret_key.as_ref();
+                let signer = Signer {
+                    signature: key.map(|it| secret_key::sign_backup(it, checksum)),
+                    cluster: self.keyring.cluster.clone(),
+                    key: key.map(secret_key::check_value),
+                };
+                Ok(answer_of(StatusCode::OK, BINARY, REQUESTS.encode(&signer)))
             }
             RecoveryRoute::Made => {
                 let Report { age_ms, follows } = REQUESTS.decode(&body).map_err(malformed)?;

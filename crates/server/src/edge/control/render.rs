@@ -71,6 +71,7 @@ pub(super) fn reply(reply: ControlReply, service: Option<&ServiceId>, method: &M
         ControlReply::Cluster(status) => json(OK, &status),
         ControlReply::Map(map) => json(OK, &serde_json::json!({"map_epoch": map.epoch})),
         ControlReply::Page(_)
+        | ControlReply::Route(_)
         | ControlReply::KeyValue(_)
         | ControlReply::KeyValueQuota { .. }
         | ControlReply::Replicas(_)

@@ -18,6 +18,7 @@ use super::jobs::JobRoute;
 use super::members::MemberRoute;
 use super::parse;
 use super::recovery::RecoveryRoute;
+use super::restore::RestoreRoute;
 use super::stores::StoreRoute;
 use super::tenants::TenantRoute;
 use crate::code::FileUpload;
@@ -37,7 +38,7 @@ pub(super) enum Route {
     DailyUsage,
     /// On or off.
     Hold(ServiceId, bool),
-    Restore(ServiceId),
+    Restore(ServiceId, RestoreRoute),
     Node,
     Credentials,
     UpdateCredentials,
@@ -95,7 +96,7 @@ impl Route {
             | Route::Delete(service)
             | Route::Prune(service)
             | Route::Hold(service, _)
-            | Route::Restore(service)
+            | Route::Restore(service, _)
             | Route::Upload(service, _)
             | Route::Download(service, _)
             | Route::UploadFiles(service, _)
@@ -122,7 +123,7 @@ impl Route {
     pub fn owner(&self) -> Option<&Name> {
         match self {
             Route::List(owner) => Some(owner),
-            Route::Hold(..) | Route::Restore(_) => None,
+            Route::Hold(..) | Route::Restore(..) => None,
             Route::Activity(owner) | Route::Top(owner) | Route::Certificate(owner, ..) => {
                 owner.as_ref()
             }
@@ -180,7 +181,7 @@ impl Route {
             | Route::Upgrade
             | Route::DailyUsage
             | Route::Hold(..)
-            | Route::Restore(_)
+            | Route::Restore(..)
             | Route::Member(_)
             | Route::Acme(_)
             | Route::Recovery(_)
@@ -280,7 +281,10 @@ fn find(method: &str, path: &str) -> Result<Option<Route>, Invalid> {
                     Route::Generation(id()?, parse::generation(number).ok_or_else(invalid)?)
                 }
                 ("PUT" | "DELETE", ["hold"]) => Route::Hold(id()?, method == "PUT"),
-                ("POST", ["restore"]) => Route::Restore(id()?),
+                (_, ["restore", rest @ ..]) => {
+                    let Some(route) = RestoreRoute::find(method, rest)? else { return Ok(None) };
+                    Route::Restore(id()?, route)
+                }
                 ("POST", ["prune"]) => Route::Prune(id()?),
                 ("POST", ["channels", name]) => Route::Publish(id()?, Some(name.parse()?)),
                 ("POST", ["publish"] | ["publish", ""]) => Route::Publish(id()?, None),

@@ -4,22 +4,23 @@ use bytes::Bytes;
 use http::request::Parts;
 use torpor_core::control::{ControlReply, ControlRequest};
 pub(super) use torpor_http::stores::StoreRoute;
+use torpor_model::grants::validate_store;
 use torpor_model::key_value::{KeyValueCall, KeyValueOp, KeyValueReply};
 use torpor_model::{CallKey, Code, Generation, Problem, Release, ServiceId};
-use torpor_state::Access;
+use torpor_state::{Access, Life, State};
 
-use super::{ControlEdge, JSON_TIME_MAX, hold};
+use super::{ControlEdge, JSON_TIME_MAX, author, hold};
 use crate::driver::{ControlSeat, Steps};
 use crate::edge::{Answer, Body, headers};
 
 /// One that the service's present generation is granted, or without a name its jobs.
 pub(super) struct Store<'a> {
-    steps: Steps<'a>,
-    service: ServiceId,
-    generation: Generation,
-    name: String,
-    /// Why its tenant may not write.
-    hold: Option<Problem>,
+    pub steps: Steps<'a>,
+    pub service: ServiceId,
+    pub generation: Generation,
+    pub name: String,
+    /// Of any write.
+    pub refusal: Option<Problem>,
 }
 
 impl ControlEdge {
@@ -44,15 +45,29 @@ impl ControlEdge {
 }
 
 impl<'a> Store<'a> {
+    /// With no release while a restore fills the service. Only the operator may then look, and nobody may write.
+    async fn find(
+        seat: ControlSeat<'a>,
+        service: ServiceId,
+    ) -> Result<(Store<'a>, Option<Release>), Problem> {
+        let (steps, is_tenant) = (seat.steps(), author(&seat).is_some());
+        let (route, mut refusal) = hold::read(seat, &service).await?;
+        let mut release = route.release.clone();
+        if matches!(route.life.state, State::Filling(_)) {
+            (refusal, release) = (Some(Life::being_restored(&service)), None);
+            refusal.clone().filter(|_| is_tenant).map_or(Ok(()), Err)?;
+        }
+        let (generation, name) = (route.generation, String::new());
+        Ok((Store { steps, service, generation, name, refusal }, release))
+    }
+
     pub async fn of_service(
         seat: ControlSeat<'a>,
         service: ServiceId,
     ) -> Result<(Store<'a>, Release), Problem> {
-        let steps = seat.steps();
-        let (record, hold) = hold::read(seat, &service).await?;
-        let store =
-            Store { steps, service, generation: record.generation, name: String::new(), hold };
-        Ok((store, record.release.expect("a deleted service is not found")))
+        let (store, release) = Store::find(seat, service).await?;
+        let release = release.ok_or_else(|| Life::being_restored(&store.service))?;
+        Ok((store, release))
     }
 
     async fn open(
@@ -60,8 +75,10 @@ impl<'a> Store<'a> {
         service: ServiceId,
         name: String,
     ) -> Result<Store<'a>, Problem> {
-        let (store, release) = Store::of_service(seat, service).await?;
-        if !release.revisions().any(|it| it.capabilities.key_value_stores.contains(&name)) {
+        let (store, release) = Store::find(seat, service).await?;
+        let is_granted =
+            |it: Release| it.revisions().any(|it| it.capabilities.key_value_stores.contains(&name));
+        if !release.map_or_else(|| validate_store(&name).is_ok(), is_granted) {
             let detail =
                 format!("that store is not among the key_value_stores of {}", store.service);
             return Err(Code::NotFound.because(detail));
@@ -81,7 +98,7 @@ impl<'a> Store<'a> {
         op: KeyValueOp,
         key: Option<CallKey>,
     ) -> Result<KeyValueReply, Problem> {
-        self.hold.clone().map_or(Ok(()), Err)?;
+        self.refusal.clone().map_or(Ok(()), Err)?;
         let access = self.access(op)?;
         let reply = self
             .steps
@@ -100,7 +117,7 @@ impl<'a> Store<'a> {
     async fn ask(&self, access: ControlRequest) -> Result<ControlReply, Problem> {
         let result = self.steps.ask(access).await;
         if result.as_ref().is_err_and(|it| it.code == Code::ServiceNotFound) {
-            self.steps.ask(ControlRequest::Service { service: self.service.clone() }).await?;
+            self.steps.ask(ControlRequest::Life { service: self.service.clone() }).await?;
         }
         result
     }

@@ -54,7 +54,6 @@ impl Route {
         matches!(
             self,
             Route::Change(_)
-                | Route::Restore(_)
                 | Route::Delete(_)
                 | Route::SetSecret(..)
                 | Route::DeleteSecret(..)
@@ -66,7 +65,7 @@ impl Route {
         matches!(
             self,
             Route::Change(_)
-                | Route::Restore(_)
+                | Route::Restore(..)
                 | Route::SetSecret(..)
                 | Route::Store(
                     _,

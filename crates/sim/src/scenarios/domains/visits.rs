@@ -49,6 +49,7 @@ impl Domain {
             service,
             host,
             is_proven: true,
+            takes_over: true,
             key,
             author: Default::default(),
         })

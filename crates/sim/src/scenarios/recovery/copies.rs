@@ -95,7 +95,14 @@ fn bind(
         }
     };
     let (service, key, author) = (service.clone(), Some(world.new_key()), Default::default());
-    let bind = DomainRequest::Bind { service, host: host.clone(), is_proven: true, key, author };
+    let bind = DomainRequest::Bind {
+        service,
+        host: host.clone(),
+        is_proven: true,
+        takes_over: true,
+        key,
+        author,
+    };
     world.ask(None, &ControlRequest::Domain(bind))?.unwrap();
     Ok(host)
 }

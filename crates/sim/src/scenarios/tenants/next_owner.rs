@@ -82,7 +82,14 @@ fn operators_requests(world: &mut World, service: &ServiceId) -> Vec<ControlRequ
 
 fn add_domain(world: &mut World, service: &ServiceId, host: Host) -> ControlRequest {
     let (service, key, author) = (service.clone(), Some(world.new_key()), Default::default());
-    ControlRequest::Domain(DomainRequest::Bind { service, host, is_proven: true, key, author })
+    ControlRequest::Domain(DomainRequest::Bind {
+        service,
+        host,
+        is_proven: true,
+        takes_over: true,
+        key,
+        author,
+    })
 }
 
 fn order(world: &mut World, service: &ServiceId, state: TenantState) -> ControlRequest {

@@ -72,8 +72,8 @@ impl PinnedCall {
     /// From now on it is a call to that component, under the same generation and lease.
     pub(super) fn fall_through(&mut self) {
         self.component = self.component_behind_files().expect("its order named one");
-        let (websockets, ownership) = (self.revision().websockets, self.record.ownership);
-        socket_call::present(&mut self.accepted.call.request, None, websockets, ownership)
+        let (websockets, floor) = (self.revision().websockets, self.record.floor());
+        socket_call::present(&mut self.accepted.call.request, None, websockets, floor)
             .expect("no call of a WebSocket goes to files");
         if !self.revision().streaming {
             let streams = &mut self.accepted.call.request.streams;
