@@ -48,6 +48,7 @@ scenarios! {
     Channels        "channels"          10 "Subscribers miss a whole term, lose their leader amid publishes, and get them out of order",
     Sites           "sites"             3 "A hot site's files are switched and rolled back amid faults, and then collected, damaged and moved",
     Stores          "stores"            3 "A service's owner and its guests use the same keys, through failovers, a purge and a move",
+    ServiceRestore  "service-restore"   3 "Two operators restore one service at once, beside its owner's deploys and writes",
     Jobs            "jobs"              3 "Jobs wait through an election and a suspension, pass a backlog, lose their leader, and run while shards move",
     ThawedChange    "thawed-change"     3 "A node thaws with writes that were since made elsewhere, and whose receipts have gone",
     WakeStorm       "wake-storm"        1 "Every node restarts, and then all services are called within a second",

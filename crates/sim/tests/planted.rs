@@ -52,6 +52,8 @@ fn likeliest(bug: Bug) -> (Scenario, Option<u16>) {
         Bug::ShortOwnersReceipt | Bug::WriteWithoutReceipt => Scenario::Stores,
         Bug::RetryLiveAttempts | Bug::ResumptionForgetsJobs | Bug::TickWithoutJob => Scenario::Jobs,
         Bug::AttemptWithoutClaim => Scenario::Jobs,
+        Bug::DeployEndsRestore | Bug::AnyRestoreFinishes => Scenario::ServiceRestore,
+        Bug::FillAfterFinish | Bug::UndoneWritesReplay => Scenario::ServiceRestore,
         Bug::EndlessChange => Scenario::ThawedChange,
         Bug::EarlyDomainChange | Bug::NameLeaseFromReceipt | Bug::UncheckedNameLease => {
             Scenario::Domains

@@ -534,6 +534,9 @@ pub fn apply(
         | Command::Change0_4(command)
         | Command::Change0_6(command)
         | Command::Change(command) => change(command)?,
+        Command::UndoWrites(..) if planted.has(planted::Bug::UndoneWritesReplay) => {
+            ShardResponse::Stored { created: false }
+        }
         Command::UndoWrites(service, undone) => undone.apply(rows, &mut clock, &service)?,
         Command::RestoreOutcome(command) => command.apply(rows, &mut clock)?,
         Command::Finish0_4(..) | Command::KeyValue0_4(..) | Command::KeyValue0_5(..) => {

@@ -349,6 +349,8 @@ bugs! {
     AnyRestoreFinishes,
     /// A late write of a restore that has finished still takes effect.
     FillAfterFinish,
+    /// A key replays a success whose write a restore has taken back.
+    UndoneWritesReplay,
 }
 
 #[derive(Clone, Copy, Debug, Default)]

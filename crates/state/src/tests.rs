@@ -5,6 +5,7 @@ mod files;
 mod format_5;
 mod images;
 mod jobs;
+mod life;
 mod lifecycle;
 mod migration;
 mod quotas;

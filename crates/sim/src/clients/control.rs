@@ -174,6 +174,8 @@ impl World {
             | (Request::ReadKeys(_) | Request::WriteKeys { .. }, Ok(Reply::KeyValue(_)))
             | (Request::KeyValueQuota { .. }, Ok(Reply::KeyValueQuota { .. }))
             | (Request::LookUp(_), Ok(Reply::Name(_)))
+            | (Request::Life { .. }, Ok(Reply::Route(_)))
+            | (Request::UndoWrites { .. }, Ok(Reply::Stored { .. }))
             | (Request::Publish { .. }, Ok(Reply::Published(_)))
             | (Request::Domain(_), Ok(Reply::Domains(_)))
             | (Request::Certificates(_), Ok(Reply::Certificates(_)))

@@ -45,6 +45,7 @@ mod rescues;
 mod revoked;
 mod rolling;
 mod schedules;
+mod service_restore;
 mod sickness;
 mod sites;
 mod slow_election;
@@ -108,7 +109,7 @@ pub fn setup(plan: &Plan, dice: &mut Dice) -> Setup {
         Scenario::Connections => hot::without(streams::setup(calm(&[10]))),
         Scenario::Channels => calm(&[10]),
         Scenario::Sites => sites::setup(calm(&[3, 5, 10, 10])),
-        Scenario::Stores => calm(&[3, 5, 10]),
+        Scenario::Stores | Scenario::ServiceRestore => calm(&[3, 5, 10]),
         Scenario::Jobs => placement::setup(calm(&[3, 5])),
         Scenario::ThawedChange => calm(&[3]),
         Scenario::RecoveredTenants | Scenario::RecoveredOutcomes => calm(&[10]),
@@ -225,6 +226,7 @@ pub fn play(world: &mut World) -> Script {
         Scenario::Channels => channels::play(world)?,
         Scenario::Sites => sites::play(world)?,
         Scenario::Stores => stores::play(world)?,
+        Scenario::ServiceRestore => service_restore::play(world)?,
         Scenario::ThawedChange => stores::thawed_change(world)?,
         Scenario::Tenants => tenants::play(world)?,
         Scenario::GivenUp => given_up::play(world)?,
