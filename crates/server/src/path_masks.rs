@@ -12,7 +12,7 @@ use torpor_core::control::{ControlReply, ControlRequest};
 use torpor_core::telemetry::calls::TEXT_BYTES_MAX;
 use torpor_model::activation::Secrets;
 use torpor_model::secret::{Fingerprints, SecretKey};
-use torpor_model::{Code, Generation, GenerationRecord, ServiceId};
+use torpor_model::{Cause, Code, Generation, GenerationRecord, ServiceId};
 
 use crate::driver::Inputs;
 
@@ -47,14 +47,12 @@ impl PathMask {
         key: Option<&SecretKey>,
     ) -> Option<PathMask> {
         let read = tokio::time::timeout(READ_TIME_MAX, history(service, inputs));
-        let History { records, oldest } = read.await.ok()??;
+        let History { records, oldest, is_restored } = read.await.ok()??;
         let oldest = oldest.filter(|(generation, _)| *generation > Generation(1));
         // After the history, so that a secret which leaves it meanwhile is in one of the two.
-        let fingerprints = match oldest {
-            Some(_) => {
-                tokio::time::timeout(READ_TIME_MAX, former(service, inputs)).await.ok()??
-            }
-            None => Fingerprints::default(),
+        let fingerprints = match oldest.is_some() || is_restored {
+            true => tokio::time::timeout(READ_TIME_MAX, former(service, inputs)).await.ok()??,
+            false => Fingerprints::default(),
         };
         let mut all = Secrets::default();
         for revision in records.iter().flat_map(|it| &it.release).flat_map(|it| it.revisions()) {
@@ -123,10 +121,12 @@ struct History {
     records: Vec<GenerationRecord>,
     /// The oldest generation that was read, and when it was made.
     oldest: Option<(Generation, u64)>,
+    /// A restore brings former secrets that no generation here has had.
+    is_restored: bool,
 }
 
 async fn history(service: &ServiceId, inputs: &Inputs) -> Option<History> {
-    let History { mut records, mut oldest } = History::default();
+    let History { mut records, mut oldest, mut is_restored } = History::default();
     let mut left = GENERATIONS_MAX;
     while left > 0 {
         let after = oldest.map(|(generation, _)| generation);
@@ -139,6 +139,7 @@ async fn history(service: &ServiceId, inputs: &Inputs) -> Option<History> {
         };
         oldest = page.items.last().map(|it| (it.generation, it.created_unix_ms)).or(oldest);
         left = if page.next.is_some() { left - page.items.len() } else { 0 };
+        is_restored |= page.items.iter().any(|it| it.cause == Cause::Restore);
         records.extend(page.items);
         records.dedup_by_key(|it| {
             Vec::from_iter(
@@ -146,7 +147,7 @@ async fn history(service: &ServiceId, inputs: &Inputs) -> Option<History> {
             )
         });
     }
-    Some(History { records, oldest })
+    Some(History { records, oldest, is_restored })
 }
 
 async fn former(service: &ServiceId, inputs: &Inputs) -> Option<Fingerprints> {

@@ -156,7 +156,10 @@ fn taken(name: &Name) -> Stop {
 async fn create(client: &Client, tenant: &Name, quotas: &Quotas) -> anyhow::Result<TenantStatus> {
     // A deploy makes a tenant too, which its shard does not know of.
     let is_free = status(client, tenant).await?.is_none();
-    ensure!(is_free && client.put_tenant(tenant, &Default::default()).await?, taken(tenant));
+    if !(is_free && client.put_tenant(tenant, &Default::default()).await?) {
+        exit::had_no_effect();
+        bail!(taken(tenant));
+    }
     exit::took_partial_effect(RUN_AGAIN);
     set_quotas(client, tenant, quotas, limits_calls_or_values).await?;
     client.get(tenant_path(tenant)).await

@@ -148,13 +148,14 @@ fn a_service_is_replaced_only_when_asked_and_no_call_sees_half_of_its_data() {
     cluster.cli(&["tenant", "quota", "--key-value", "1MiB"]).ok();
     let broken = restore(&cluster, &replace);
     assert!(broken.code != Some(0) && broken.stderr.contains("app is not restored"), "{broken:?}");
-    assert_eq!(cluster.call(0, "app", "/").post("kv default keys").send().outcome(), "refusal");
+    let keys = || cluster.call(0, "app", "/").post("kv default keys").once().unwrap();
+    keys().problem(503, "route_unavailable");
     cluster.cli(&["tenant", "quota", "--key-value", "none"]).ok();
     let stop = AtomicBool::new(false);
     std::thread::scope(|scope| {
         scope.spawn(|| {
             while !stop.load(Relaxed) {
-                let answer = cluster.call(0, "app", "/").post("kv default keys").send();
+                let answer = keys();
                 assert!(
                     answer.outcome() == "refusal" || answer.body == "a b c d e f",
                     "{answer:?}"

@@ -92,7 +92,8 @@ fn its_workloads_go_on_also_on_a_node_that_its_log_rebuilds() {
     assert_workloads_go_on(&cluster);
     assert_image_goes_on(&cluster);
 
-    assert_ne!(cluster.call(0, "half", "/").post("echo").send().status, 200);
+    cluster.call(0, "half", "/").post("echo").once().unwrap().problem(503, "route_unavailable");
+    cluster.cli(&["rollback", "half"]).fails(4, "is being restored");
     cluster
         .cli(&["tenant", "restore", "saved", "default", "--service", "half", "--number", "1"])
         .ok();

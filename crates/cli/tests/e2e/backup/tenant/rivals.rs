@@ -64,11 +64,13 @@ fn a_service_takes_no_change_and_no_write_while_it_is_filled_and_no_backup_has_i
     ] {
         assert!(ask.send().problem(409, "conflict").contains("is being restored"));
     }
-    cluster.cli(&["cluster", "backup", "saved"]).ok();
+    cluster.cli(&["cluster", "backup", "meanwhile"]).ok();
     assert_eq!(paused.finish(), Some(0));
     assert_eq!(guest(&cluster, 0, "app", "kv default increment orders 1"), "501");
 
-    restore(&cluster, &["--replace"]).fails(1, "choose an earlier one with --number");
+    cluster
+        .cli(&["tenant", "restore", "meanwhile", "default", "--replace"])
+        .fails(1, "choose an earlier one with --number");
     assert_eq!(guest(&cluster, 0, "app", "kv default get orders"), "501");
 }
 
