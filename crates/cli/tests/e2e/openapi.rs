@@ -257,11 +257,11 @@ impl Described {
         self.ok("post /v1/cluster/trust-disks", json!({"boots": {"n2": "0"}}));
         self.ok("post /v1/cluster/recover", json!({"without_survivor": "empty"}));
         // The first page of the first shard, and the code of the service.
-        self.send("post /v1/cluster/backup/rows", [6, 0, 0, 0, 0]);
+        self.send("post /v1/cluster/backup/rows", [7, 0, 0, 0, 0]);
         let digest = Digest::of(&fs::read(repo(crate::key_value::CAPABLE)).unwrap());
-        self.send("post /v1/cluster/backup/code", [&[6, 0, 1][..], &digest.0].concat());
-        self.send("post /v1/cluster/backup/sign", [&[6][..], &digest.0].concat());
-        self.send("post /v1/cluster/backup/made", [6, 0, 0]);
+        self.send("post /v1/cluster/backup/code", [&[7, 0, 1][..], &digest.0].concat());
+        self.send("post /v1/cluster/backup/sign", [&[7][..], &digest.0].concat());
+        self.send("post /v1/cluster/backup/made", [7, 0, 0]);
         self.ok("post /v1/cluster/members/{member}/drain", Value::Null);
         self.ok("delete /v1/cluster/members/{member}", Value::Null);
     }
