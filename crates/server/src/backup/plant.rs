@@ -52,7 +52,7 @@ enum Source {
     Bucket(bucket::Reader),
 }
 
-type Items<'a, T> = Box<dyn Iterator<Item = anyhow::Result<T>> + 'a>;
+pub(super) type Items<'a, T> = Box<dyn Iterator<Item = anyhow::Result<T>> + 'a>;
 
 #[derive(Default)]
 pub struct Contents {

@@ -19,6 +19,7 @@ use torpor_state::backup::tenant::{DataReader, Excerpt, Saved, SavedService};
 use torpor_state::{GroupTime, Point};
 
 use super::fill::FormerValues;
+use super::plant::Items;
 use super::source::{self, Post};
 use super::{Fill, Restoring, flattened};
 use crate::code::FileUpload;
@@ -191,7 +192,7 @@ impl Restoring {
 /// The data of all services of a shard, in one pass. Each piece comes after the place of its service.
 pub struct Data<'a> {
     shard: &'a SavedShard<'a>,
-    pieces: Peekable<Box<dyn Iterator<Item = anyhow::Result<(usize, Saved)>> + 'a>>,
+    pieces: Peekable<Items<'a, (usize, Saved)>>,
     key: Option<SecretKey>,
     cluster: Cluster,
     /// Jobs that are left out, as no key at hand opens them.
@@ -259,8 +260,7 @@ impl SavedShard<'_> {
             Ok(reader.read(&self.data[place], row)?.map(|piece| (place, piece)))
         };
         let rows = self.backup.rows(self.place, Some(&self.data));
-        let pieces: Box<dyn Iterator<Item = _>> =
-            Box::new(rows.map(piece).filter_map(Result::transpose));
+        let pieces: Items<_> = Box::new(rows.map(piece).filter_map(Result::transpose));
         let key = self.backup.key()?;
         Ok(Data { shard: self, pieces: pieces.peekable(), key, cluster, shut_jobs: 0 })
     }
