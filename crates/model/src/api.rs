@@ -440,6 +440,8 @@ pub struct DisksTrusted {
 pub const PRUNE_KEEP_DEFAULT: NonZeroU32 = NonZeroU32::new(2).unwrap();
 /// When a change was sent, in seconds since 1970. An error has it too, by the clock of its node.
 pub const SENT_HEADER: &str = "torpor-sent";
+/// In the answer to a change, once for each warning of the top-level code that was run for it.
+pub const WARNING_HEADER: &str = "torpor-warning";
 
 /// The body of `POST S/prune`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

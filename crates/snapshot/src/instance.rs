@@ -3,18 +3,24 @@
 //! | Export | Does |
 //! |---|---|
 //! | `torpor_start()` | Sets the engine up. That must not depend on the app, so that services have its pages in common. |
-//! | `torpor_reserve(length) -> address` | Makes room for the argument of one of the next two |
+//! | `torpor_reserve(length) -> address` | Makes room for the argument of another export |
 //! | `torpor_load(address, length) -> bool` | Runs the top-level code. After a failure, what it has printed is the error. |
+//! | `torpor_set_up(step) -> 0, 1 or 2`, optional | Does one step, from 0 on, of what a framework would do in each call. It has failed, is done, or there is no such step. |
+//! | `torpor_rehearse(address, length) -> bool`, optional | As the next, but with all that a call runs before and after its request. Its memory is never kept. |
 //! | `torpor_warm_up(address, length) -> bool` | Answers a [`WarmUp`], given as JSON, and fails in the same way |
 //! | `torpor_settings_read()` | Prints each name that the app has looked for, on a line of its own, or `*` for all |
 //! | `torpor_seal() -> address` | Readies the memory for calls. Gives the top of the stack, below which lie only leftovers. |
 //! | `torpor_trace()`, optional | From then on, prints `torpor:place FILE:LINE` where a time or a random number is taken |
 //!
+//! The setup, a rehearsal and a warm-up are trials. One that fails with the last line `torpor:dropped REASON` is
+//! [`Dropped`], and the run goes on. A rehearsal and its warm-up each print a line `torpor:answer TEXT`, which must agree.
+//!
 //! An engine keeps all its state in its memory, so each export may run on a fresh instance.
 
+use std::fmt;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow};
 use torpor_model::preparation::PrepareWhen;
 use wasmtime::{InstancePre, Memory, Store, WasmParams, WasmResults};
 
@@ -23,6 +29,29 @@ use crate::host::{Host, Inputs, Taken, World};
 use crate::memory::PAGE_BYTES;
 
 const TRACE: &str = "torpor_trace";
+const SET_UP: &str = "torpor_set_up";
+const REHEARSE: &str = "torpor_rehearse";
+const ANSWER: &str = "torpor:answer ";
+const DROPPED: &str = "torpor:dropped ";
+
+/// Why a trial's memory must not be kept.
+#[derive(Debug)]
+pub(crate) struct Dropped(pub String);
+
+impl Dropped {
+    /// The outer error is any other.
+    pub fn apart<T>(result: Result<T>) -> Result<Result<T, Dropped>> {
+        result.map(Ok).or_else(|error| error.downcast().map(Err))
+    }
+}
+
+impl fmt::Display for Dropped {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        out.write_str(&self.0)
+    }
+}
+
+impl std::error::Error for Dropped {}
 
 pub(crate) struct Instance {
     store: Store<Host>,
@@ -51,7 +80,12 @@ impl Instance {
 
     /// Of the last step.
     pub fn log(&self) -> String {
-        self.store.data().log()
+        self.store.data().log().split_inclusive('\n').map(without_answer).collect()
+    }
+
+    /// Of the last step.
+    pub fn answer(&self) -> Option<String> {
+        Some(self.store.data().log().rsplit_once(ANSWER)?.1.lines().next()?.into())
     }
 
     /// By the last step.
@@ -80,6 +114,26 @@ impl Instance {
         self.give("torpor_load", input, inputs)
     }
 
+    pub fn has_setup(&mut self) -> bool {
+        self.exports(SET_UP)
+    }
+
+    /// False if there is no such step.
+    pub fn set_up(&mut self, step: u32, inputs: Inputs) -> Result<bool> {
+        match self.step(SET_UP, inputs, step)? {
+            0_u32 => Err(self.failure()),
+            verdict => Ok(verdict == 1),
+        }
+    }
+
+    pub fn can_rehearse(&mut self) -> bool {
+        self.exports(REHEARSE)
+    }
+
+    pub fn rehearse(&mut self, request: &WarmUp, inputs: Inputs) -> Result<()> {
+        self.give(REHEARSE, &serde_json::to_vec(request)?, inputs)
+    }
+
     pub fn warm_up(&mut self, request: &WarmUp, inputs: Inputs) -> Result<()> {
         self.give("torpor_warm_up", &serde_json::to_vec(request)?, inputs)
     }
@@ -94,7 +148,7 @@ impl Instance {
     }
 
     pub fn can_trace(&mut self) -> bool {
-        self.instance.get_func(&mut self.store, TRACE).is_some()
+        self.exports(TRACE)
     }
 
     pub fn trace(&mut self) -> Result<()> {
@@ -129,8 +183,20 @@ impl Instance {
     }
 
     fn give(&mut self, export: &str, bytes: &[u8], inputs: Inputs) -> Result<()> {
-        ensure!(self.pass(export, bytes, inputs)? != 0, "{}", self.log().trim_end());
-        Ok(())
+        if self.pass(export, bytes, inputs)? == 0 { Err(self.failure()) } else { Ok(()) }
+    }
+
+    /// Of the last step.
+    fn failure(&self) -> anyhow::Error {
+        let log = self.log();
+        match log.trim_end().lines().last().and_then(|it| it.split_once(DROPPED)) {
+            Some((_, reason)) => Dropped(reason.into()).into(),
+            None => anyhow!("{}", log.trim_end()),
+        }
+    }
+
+    fn exports(&mut self, name: &str) -> bool {
+        self.instance.get_func(&mut self.store, name).is_some()
     }
 
     fn pass(&mut self, export: &str, bytes: &[u8], inputs: Inputs) -> Result<u32> {
@@ -152,4 +218,9 @@ impl Instance {
         let result = function.call(&mut self.store, given);
         result.map_err(|trap| anyhow!("{}The engine stopped: {}", self.log(), trap.root_cause()))
     }
+}
+
+/// What the app has printed last may lack its line's end.
+fn without_answer(line: &str) -> &str {
+    line.rsplit_once(ANSWER).map_or(line, |(before, _)| before)
 }

@@ -19,7 +19,7 @@ use crate::instance::Instance;
 use crate::memory::{main_module, memory_of, module_with, stretches};
 use crate::origin::Origin;
 use crate::preparation::{MARK, Preparation};
-use crate::run::Run;
+use crate::run::{Run, WARNING};
 use crate::{Program, with_memory};
 
 /// Code that is not optimised needs more than a call may use.
@@ -49,6 +49,13 @@ pub struct Prepared {
     /// What each call starts with.
     pub memory: Vec<u8>,
     pub log: String,
+}
+
+impl Prepared {
+    /// The lines of the log that are such.
+    pub fn warnings(&self) -> impl Iterator<Item = &str> {
+        self.log.lines().filter_map(|it| it.strip_prefix(WARNING))
+    }
 }
 
 impl Preparer {
@@ -140,7 +147,7 @@ impl Preparer {
             let (origin, world) = (memory_of(component)?, world(component, Vec::new()));
             let mut run = Run::start(&self.0, world, &origin, program, inputs(now, seed)?)?;
             let ran = run.load().and_then(|()| run.warm_up());
-            let read = run.copy().and_then(|mut copy| copy.settings_read());
+            let read = run.settings_read();
             let (when, mut instance) = match (ran, read) {
                 (Ok(()), read) => (read?, run.instance.seal()?),
                 // No call will start from this memory, but it is like that of the engine's other apps.

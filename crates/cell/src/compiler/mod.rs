@@ -76,6 +76,8 @@ pub struct Compiled {
     /// Where the artifact has functions that a wake need not load.
     pub cold: Vec<Range<usize>>,
     pub facts: ComponentFacts,
+    /// Of a preparation, for whoever has made the change. Each is a short line, with the secrets hidden.
+    pub warnings: Vec<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

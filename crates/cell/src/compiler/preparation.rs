@@ -20,6 +20,9 @@ use crate::Mask;
 pub(super) const TIME_MAX: Duration = Duration::from_secs(60);
 /// An error keeps its first line, and as many of its last ones as fit.
 const ERROR_BYTES_MAX: usize = 8 << 10;
+/// They travel in the head of an answer.
+const WARNINGS_MAX: usize = 10;
+const WARNING_CHARACTERS_MAX: usize = 300;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Preparation {
@@ -36,7 +39,11 @@ pub(super) fn compile_preparer(module: &[u8]) -> Verdict {
     let code = Preparer::native_code(module)
         .map_err(|it| build::invalid(wasmtime::Error::from_anyhow(it)))?;
     let facts = ComponentFacts { size_bytes: code.len() as u64, memory_bytes_min: 0 };
-    Ok(Compiled { artifact: code.into(), cold: Vec::new(), facts })
+    Ok(Compiled { artifact: code.into(), cold: Vec::new(), facts, warnings: Vec::new() })
+}
+
+fn shown(mask: &Mask, line: &str) -> String {
+    mask.line(line, true).replace(|it: char| it.is_control() && it != '\t', "\u{fffd}")
 }
 
 impl Preparation {
@@ -49,7 +56,11 @@ impl Preparation {
             (Vec::from_iter(settings), UNIX_EPOCH + Duration::from_millis(self.unix_ms));
         let prepared =
             preparer.and_then(|it| it.prepare(&self.component, settings, now, self.seed));
-        let mut memory = prepared.map_err(|error| self.refusal(&format!("{error:#}")))?.memory;
+        let prepared = prepared.map_err(|error| self.refusal(&format!("{error:#}")))?;
+        let mask = Mask::new(&self.secrets);
+        let short = |line| shown(&mask, line).chars().take(WARNING_CHARACTERS_MAX).collect();
+        let warnings = prepared.warnings().take(WARNINGS_MAX).map(short).collect();
+        let mut memory = prepared.memory;
         let memory_bytes_min = memory.len() as u64;
         memory.truncate(memory.iter().rposition(|byte| *byte != 0).map_or(0, |last| last + 1));
         if memory.len() as u64 > IMAGE_BYTES_MAX {
@@ -57,15 +68,13 @@ impl Preparation {
             return Err(self.refusal(&format!("the app holds over {limit} once it has loaded")));
         }
         let facts = ComponentFacts { size_bytes: memory.len() as u64, memory_bytes_min };
-        Ok(Compiled { artifact: memory.into(), cold: Vec::new(), facts })
+        Ok(Compiled { artifact: memory.into(), cold: Vec::new(), facts, warnings })
     }
 
     /// The app's own words, less its secrets.
     fn refusal(&self, error: &str) -> Problem {
         let mask = Mask::new(&self.secrets);
-        let mut lines = error.lines().map(|line| {
-            mask.line(line, true).replace(|it: char| it.is_control() && it != '\t', "\u{fffd}")
-        });
+        let mut lines = error.lines().map(|line| shown(&mask, line));
         let (first, mut room) = (lines.next().unwrap_or_default(), ERROR_BYTES_MAX);
         let fits =
             |line: &String| room.checked_sub(line.len() + 1).inspect(|it| room = *it).is_some();

@@ -121,5 +121,6 @@ async fn compile(source: &Source, parallel: bool) -> Verdict {
         artifact: artifact::seal(&code, name).into(),
         cold: cold.unwrap_or_default(),
         facts,
+        warnings: Vec::new(),
     })
 }

@@ -24,7 +24,7 @@ use anyhow::Context;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use tokio::task::JoinSet;
-use torpor_model::api::{Acknowledgment, ChangeBody, Page, SENT_HEADER};
+use torpor_model::api::{Acknowledgment, ChangeBody, Page, SENT_HEADER, WARNING_HEADER};
 use torpor_model::call::header::IDEMPOTENCY_KEY;
 use torpor_model::{Code, Digest, Generation, GenerationRecord, Name, Problem, Release, ServiceId};
 
@@ -296,6 +296,10 @@ impl Client {
         let last = loop {
             let stop = match self.attempt(&ask, began).await {
                 Ok(answer) => {
+                    for warning in answer.headers().get_all(WARNING_HEADER) {
+                        let warning = String::from_utf8_lossy(warning.as_bytes());
+                        output::progress(format_args!("warning: with these settings, {warning}"));
+                    }
                     if let Some(step) = ask.next_step {
                         exit::took_effect(format_args!(
                             "The cluster has taken the order, and only what followed failed. {step}"

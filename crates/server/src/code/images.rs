@@ -33,7 +33,17 @@ use crate::setup::token::random;
 /// Work, or its result, for which no request has waited for this many seconds is dropped.
 const UNWANTED_SECONDS_MAX: u32 = 60;
 
-type Made = Result<(Recipe, Record, ComponentFacts), Problem>;
+/// An image as a record, or ready for its upload.
+#[derive(Clone)]
+pub struct Image<T> {
+    /// With the time and the salt that it has got.
+    pub recipe: Recipe,
+    pub content: T,
+    pub facts: ComponentFacts,
+    pub warnings: Vec<String>,
+}
+
+type Made = Result<Image<Record>, Problem>;
 
 #[derive(Default)]
 pub(super) struct Images {
@@ -43,14 +53,13 @@ pub(super) struct Images {
 }
 
 impl CodeService {
-    /// The image, ready for its upload, and its recipe with the time and the salt that it has got. `room` is for a copy
-    /// of the component. It goes on for a while if this is dropped.
+    /// `room` is for a copy of the component. It goes on for a while if this is dropped.
     pub async fn image(
         self: &Arc<Self>,
         recipe: &Recipe,
         replicas: Vec<NodeId>,
         room: impl Future<Output = Permit>,
-    ) -> Result<(Recipe, Bundle, ComponentFacts), Problem> {
+    ) -> Result<Image<Bundle>, Problem> {
         let name = recipe.revision_digest();
         let joined = lock(&self.images.making).get(&name).map(watch::Sender::subscribe);
         let mut result = match joined {
@@ -70,8 +79,8 @@ impl CodeService {
         let dropped = |_| Code::Overloaded.because("this node has given up preparing the revision");
         let made = result.wait_for(Option::is_some).await.map_err(dropped)?.clone();
         lock(&self.images.making).remove(&name);
-        let (recipe, record, facts) = made.expect("it was waited for")?;
-        Ok((recipe, Bundle::new(record), facts))
+        let Image { recipe, content, facts, warnings } = made.expect("it was waited for")?;
+        Ok(Image { recipe, content: Bundle::new(content), facts, warnings })
     }
 
     async fn make_for(
@@ -117,10 +126,10 @@ impl CodeService {
                 let is_passing = |it: &Problem| it.code == Code::Overloaded;
                 let made = self.make(&recipe, &[]).await;
                 // The app's own words are not for the node's log.
-                let (_, record, _) = made
+                let image = made
                     .inspect_err(|it| may_pass = is_passing(it))
                     .map_err(|it| anyhow!("{}: {}", recipe.service, it.code))?;
-                self.store(vec![record]).await?;
+                self.store(vec![image.content]).await?;
                 tracing::info!(event = "ImageRemade", service = %recipe.service, "prepared a revision again");
                 Ok(true)
             };
@@ -154,6 +163,7 @@ impl CodeService {
         let prepared =
             Compiled { artifact: Bytes::copy_from_slice(&{ prepared.artifact }), ..prepared };
 
+        let warnings = prepared.warnings.clone();
         let (image, owner) = (recipe.secrets.image(recipe.name(), key), tenant.clone());
         let bytes = parts::packing_bytes(&component) + prepared.artifact.len();
         let packed = self.pack(tenant, bytes, move |packer, packs| {
@@ -167,7 +177,8 @@ impl CodeService {
         };
         let Packed { record, facts } = packed.await?.ok_or_else(unshared)?;
         let size_bytes = facts.size_bytes + torpor_state::size_of(recipe) as u64;
-        Ok((recipe.clone(), record, ComponentFacts { size_bytes, ..facts }))
+        let facts = ComponentFacts { size_bytes, ..facts };
+        Ok(Image { recipe: recipe.clone(), content: record, facts, warnings })
     }
 
     /// The native code that prepares the component: this node's, a peer's, or a compiler's.

@@ -51,6 +51,7 @@ pub(crate) use self::compiles::{Compiles, JOB_BYTES_MIN};
 pub(crate) use self::files::CodeFiles;
 #[cfg(test)]
 pub(crate) use self::files::seal_whole;
+pub(crate) use self::images::Image;
 use self::images::Images;
 pub(crate) use self::read_ahead::ReadAhead;
 use self::sharing::Sharing;

@@ -308,8 +308,8 @@ impl ControlEdge {
             }
             Route::Delete(service) => change(head, &seat, service, parse::delete(head)?)?,
         };
-        let reply = self.ask_prepared(seat, request).await?;
-        Ok(render::reply(reply, service.as_ref(), &head.method))
+        let (reply, warnings) = self.ask_prepared(seat, request).await?;
+        Ok(preparing::with_warnings(render::reply(reply, service.as_ref(), &head.method), warnings))
     }
 
     /// The listener closes connections only some time after their answers have passed its bound. So a

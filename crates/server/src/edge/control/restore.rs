@@ -17,6 +17,7 @@ use torpor_model::tenant::Author;
 use torpor_model::{Generation, Invalid, Problem, ServiceId};
 use torpor_state::Filling;
 
+use super::preparing::with_warnings;
 use super::stores::Store;
 use super::{ControlEdge, JSON_TIME_MAX, change, hold, parse, render, unix_ms};
 use crate::backup::{BeginBody, Fill, REQUESTS};
@@ -58,8 +59,10 @@ impl ControlEdge {
         let is_data = matches!(route, RestoreRoute::Fill(_));
         let bytes_max = if is_data { Fill::BYTES_MAX } else { RESTORE_BYTES_MAX };
         let body = self.read(&mut seat, body, bytes_max, JSON_TIME_MAX).await?;
-        let reply = match route {
-            RestoreRoute::Begin => self.begin(&service, parse::object(&body)?, seat, head).await?,
+        let (reply, warnings) = match route {
+            RestoreRoute::Begin => {
+                (self.begin(&service, parse::object(&body)?, seat, head).await?, Vec::new())
+            }
             RestoreRoute::Fill(begun) => {
                 let fill = REQUESTS.decode(&body).map_err(|cause| {
                     invalid(format!("use the `torpor` that the cluster runs: {cause}"))
@@ -76,7 +79,7 @@ impl ControlEdge {
                 self.ask_prepared(seat, request).await?
             }
         };
-        Ok(render::reply(reply, Some(&service), &head.method))
+        Ok(with_warnings(render::reply(reply, Some(&service), &head.method), warnings))
     }
 
     /// Once it is acknowledged, no key replays a success whose writes it has erased for good.
@@ -94,7 +97,7 @@ impl ControlEdge {
         let begin = BeginRestore { ownership, replaces: replace, holds: hold, former_secrets };
         let request = change(head, &seat, service.clone(), Change::BeginRestore(begin.into()))?;
         let steps = seat.steps();
-        let reply = self.ask_prepared(seat, request).await?;
+        let (reply, _) = self.ask_prepared(seat, request).await?;
         let ControlReply::Acknowledged(made) = &reply else {
             unreachable!("{reply:?} for a change")
         };

@@ -8,16 +8,23 @@
 //! | A time, or an insecure random number | A warning. Packages take those for private names as they load. | It is dropped |
 //! | Secure random bytes | It fails | It is dropped |
 
+mod trials;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
+use torpor_model::preparation::PrepareWhen;
 use wasmtime::InstancePre;
 
 use crate::host::{Host, Inputs, Taken, World};
 use crate::instance::Instance;
 use crate::{Program, WarmUp};
 
+/// How a line of the log starts that is one, whether of the host or of an engine.
+pub(crate) const WARNING: &str = "warning: ";
+
+const FAILED: &str = "the app failed as it loaded";
 /// In 2001 and in 2099. They differ in each field, but no text of them differs in length.
 const FAR_CLOCKS_MS: [u64; 2] = [1_005_560_716_123, 4_101_488_999_876];
 /// From 8 seconds to a year ahead, each four times as far as the last.
@@ -42,6 +49,8 @@ pub(crate) struct Run<'a> {
     started: Vec<u8>,
     /// As the last step has left it, even one that has failed.
     pub instance: Instance,
+    /// By trials whose memory is gone.
+    read_in_trials: Option<PrepareWhen>,
     /// What the app has printed, and warnings.
     pub log: String,
     /// What a node must send: the program's warm-ups, and then their repeats.
@@ -66,6 +75,7 @@ impl<'a> Run<'a> {
             inputs,
             started,
             instance,
+            read_in_trials: None,
             log: String::new(),
             sent: program.warm_ups.clone(),
         })
@@ -73,8 +83,13 @@ impl<'a> Run<'a> {
 
     pub fn load(&mut self) -> Result<()> {
         let loaded = self.instance.load(&self.program.input, self.inputs);
-        loaded.context("the app failed as it loaded")?;
+        loaded.context(FAILED)?;
         self.log += &self.instance.log();
+        self.check_top_level()?;
+        self.set_up().context(FAILED)
+    }
+
+    fn check_top_level(&mut self) -> Result<()> {
         let taken = self.instance.taken();
         let is_traced = (taken.time || taken.insecure) && self.instance.can_trace();
         if !taken.secure && !is_traced {
@@ -99,24 +114,10 @@ impl<'a> Run<'a> {
         Ok(())
     }
 
-    pub fn warm_up(&mut self) -> Result<()> {
-        let mut kept = Vec::new();
-        for request in &self.program.warm_ups {
-            let before = self.instance.memory().to_vec();
-            let answered = self.instance.warm_up(request, self.for_warm_up(self.inputs.unix_ms, 0));
-            answered.with_context(|| format!("the warm-up {request} failed"))?;
-            self.log += &self.instance.log();
-            if !self.keeps_inputs(request, &before)? {
-                kept.push(request);
-                continue;
-            }
-            self.instance = self.instance_with(&before)?;
-            self.warn(format!(
-                "the warm-up {request} is dropped, as it keeps the time or a random number, which \
-                 all calls would share"
-            ));
-        }
-        if kept.is_empty() || !self.instance.is_metered() { Ok(()) } else { self.repeat(&kept) }
+    /// None if the app has looked for no setting.
+    pub fn settings_read(&self) -> Result<Option<PrepareWhen>> {
+        let read = self.copy()?.settings_read()?.into_iter().chain(self.read_in_trials.clone());
+        Ok(read.reduce(PrepareWhen::or).map(PrepareWhen::bounded))
     }
 
     /// Nearly every check of a token reads the clock. That is harmless if the time leaves no trace.
@@ -208,7 +209,7 @@ impl<'a> Run<'a> {
         self.copy()?.seal()
     }
 
-    pub fn copy(&self) -> Result<Instance> {
+    fn copy(&self) -> Result<Instance> {
         self.instance_with(self.instance.memory())
     }
 
@@ -217,7 +218,7 @@ impl<'a> Run<'a> {
     }
 
     pub fn warn(&mut self, warning: String) {
-        self.log += &format!("warning: {warning}\n");
+        self.log += &format!("{WARNING}{warning}\n");
     }
 }
 
