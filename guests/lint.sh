@@ -57,7 +57,8 @@ lint_python guests/probe-py 2 p2.py behave.py deep.py echo.py in_django.py late.
 (
   # Their frameworks are installed only by the tests that build them.
   mypy_flags=(--ignore-missing-imports --allow-untyped-decorators --allow-subclassing-any)
-  cd "$root/guests/probe-py" && check_python async_django.py django_database.py flask_database.py in_fastapi.py reset_database.py secure.py with_channels.py with_grip.py with_psycopg2.py
+  cd "$root/guests/probe-py" && check_python async_django.py django_database.py early.py flask_database.py in_fastapi.py like_cpython.py pinned.py \
+    reset_database.py secure.py transactions.py with_channels.py with_grip.py with_psycopg2.py
   check_python "$root/guests/apps/pioneers"
   for folder in "$root"/guests/apps/frameworks/*; do
     cd "$folder" && check_python app.py

@@ -7,6 +7,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from datetime import UTC, date, datetime, time, timedelta
 from decimal import Decimal
+from types import SimpleNamespace
 from typing import Any
 from wsgiref.types import StartResponse, WSGIEnvironment
 
@@ -113,6 +114,11 @@ def check_tables(database: Any, cursor: Any) -> None:
     with raises(psycopg2.DataError):
         cursor.copy_from(io.StringIO("x\ty\n"), "t")
     assert database.get_transaction_status() == extensions.TRANSACTION_STATUS_INERROR
+    database.rollback()
+    cursor.execute("CREATE TEMP TABLE pairs (a int, b text)")
+    pieces = ["4\ta\n", None, "5\tb\n", ""]
+    with raises(psycopg2.OperationalError):
+        cursor.copy_from(SimpleNamespace(read=lambda _: pieces.pop(0)), "pairs")
     database.rollback()
     cursor.execute("DO $$BEGIN RAISE NOTICE 'noted'; END$$")
     assert database.notices[-1] == "NOTICE:  noted\n"

@@ -31,13 +31,14 @@ linker_cargo() {
 }
 
 link_engine() {
-  printf '%s\n' "$engine"/c/*.c | compile_all -O2 -Wall -Werror "-I$work/modules/include"
+  printf '%s\n' "$engine"/c/*.c | compile_all -O2 -Wall -Werror "-I$work/modules/include" "-I$sources/sqlite/sqlite3"
   local rust=$work/rust/wasm32-wasip2/release/libengine.a sqlite=$work/sqlite/sqlite3.o exports
   mapfile -t exports < <("$llvm/llvm-nm-21" --defined-only --extern-only --just-symbol-name --quiet "$rust" "$sqlite" |
     grep -E '^(torpor_|sqlite3_|__wrap_|shim[:-]|wasi:|cabi_realloc$)')
   local shared=("$sources"/cpython/lib{python3.14,wasi-emulated-*,c}.so)
   "$wasm_ld" -shared --experimental-pic -Bsymbolic --no-export-dynamic --unresolved-symbols=import-dynamic \
-    --wrap={free,realloc,socket,getaddrinfo,recv,send} "${exports[@]/#/--export=}" -o engine.so ./*.o "$work"/modules/*.o "$rust" \
+    --wrap={free,realloc,getenv,unsetenv,socket,getaddrinfo,getsockname,getsockopt,recv,send} \
+    "${exports[@]/#/--export=}" -o engine.so ./*.o "$work"/modules/*.o "$rust" \
     "$sqlite" "$work/libpq/libpq.a" "$work"/openssl/lib{ssl,crypto}.a "${shared[@]}"
   linker_cargo run -- engine.wasm engine.so "${shared[@]}"
 }

@@ -50,8 +50,9 @@ build_libpq() {
 
 # It replaces the one in CPython's library, which has no local time and cannot read a file in WAL mode.
 build_sqlite() {
+  sed '/^SQLITE_API void sqlite3_randomness(.*{$/,/^}$/d' "$sources/sqlite/sqlite3/sqlite3.c" >sqlite3.c
   compile_all -O2 -w -DSQLITE_{ENABLE_{MATH_FUNCTIONS,PERCENTILE},OMIT_{RANDOMNESS,SHARED_CACHE}} \
-    -DHAVE_LOCALTIME_R -Dlocaltime_r=__wrap_localtime_r <<<"$sources/sqlite/sqlite3/sqlite3.c"
+    -DSQLITE_EXTRA_INIT=engine_start_sqlite -DHAVE_LOCALTIME_R -Dlocaltime_r=__wrap_localtime_r <<<sqlite3.c
 }
 
 build_python_modules() {

@@ -50,6 +50,8 @@ fetch_from_pypi() {
     mkdir $name && tar -xf $name-*.tar.gz -C $name --strip-components=1
   done
   sed -i 's/"cdylib", //' pydantic_core/Cargo.toml jiter/crates/jiter-python/Cargo.toml
+  # It takes WebAssembly's stack to be small, and would refuse a model that nests 50 deep.
+  sed -i 's/target_family = "wasm", //' pydantic_core/src/recursion_guard.rs
   "${pip[@]}" install --root-user-action=ignore --no-deps --no-compile --target data certifi==2026.10.19.post1 pytz==2026.6
 }
 

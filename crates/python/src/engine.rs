@@ -10,7 +10,7 @@ use torpor_snapshot::Preparer;
 
 use crate::archive::{self, Node, Tree};
 use crate::cache::{Cache, kept};
-use crate::format::MOUNTS;
+use crate::format::{MOUNTS, TEMPORARY};
 
 const ENGINE: &[u8] = include_bytes!("../engine.wasm.zst");
 const LIBRARY: &[u8] = include_bytes!("../library.tar.zst");
@@ -83,6 +83,7 @@ fn start(preparer: &Preparer, raw: Vec<u8>) -> Result<Vec<u8>> {
             .map(|(path, text)| (format!("{MODULES}/{path}"), Node::file(text.as_bytes().into()))),
     );
     tree.extend(MOUNTS.map(|it| (it.into(), Node::Folder)));
+    tree.insert(TEMPORARY.into(), Node::Folder);
     tree.insert("dev/urandom".into(), Node::Random);
     let bytecode = archive::bytecode(&tree, &Compiler { preparer, component: bare })?;
     for (_, node) in tree.iter_mut().filter(|(path, _)| path.ends_with(".py")) {

@@ -28,7 +28,11 @@ pub fn upload_warnings(component: &[u8]) -> Vec<&'static str> {
          secret runs with its default and no error: delete entry.py, torpor_runtime/ and wit/, put \
          `python = \"app:app\"` in place of `command` and `watch` under [build], and build it again",
     );
-    [old, foreign, old_python].into_iter().flatten().collect()
+    let python_of_0_6 = (holds("torpor_runtime.environment") && !holds("torpor_set_up")).then_some(
+        "this Python holds the engine of an older release of Torpor, which can lose writes and give \
+         wrong answers with no error: build it again with this release, by `torpor deploy --build`",
+    );
+    [old, foreign, old_python, python_of_0_6].into_iter().flatten().collect()
 }
 
 #[cfg(test)]
@@ -39,6 +43,13 @@ mod tests {
     fn a_python_runtime_that_records_no_reads_is_warned_of() {
         let [warning] = upload_warnings(b"torpor_runtime.wsgi")[..] else { panic!() };
         assert!(warning.starts_with("this Python") && warning.contains(r#"`python = "app:app"`"#));
-        assert!(upload_warnings(b"torpor_runtime.environment torpor_runtime.wsgi").is_empty());
+    }
+
+    #[test]
+    fn a_python_engine_with_no_trials_is_warned_of() {
+        let runtime = "torpor_runtime.environment torpor_runtime.wsgi";
+        let [warning] = upload_warnings(runtime.as_bytes())[..] else { panic!() };
+        assert!(warning.starts_with("this Python holds the engine"));
+        assert!(upload_warnings(format!("{runtime} torpor_set_up").as_bytes()).is_empty());
     }
 }

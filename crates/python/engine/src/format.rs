@@ -10,6 +10,8 @@ pub const SLOT_BYTES: usize = 25;
 
 /// The top folder of each archive after the first, which has all other paths.
 pub const MOUNTS: [&str; 3] = ["framework", "packages", "app"];
+/// The folder whose files lie in the guest's memory. The first archive has only its name.
+pub const TEMPORARY: &str = "tmp";
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Kind {
@@ -25,7 +27,6 @@ pub enum Kind {
     Random,
 }
 
-#[allow(dead_code, reason = "the reader asks only for the other")]
 pub const FILE: u8 = b'f';
 pub const FOLDER: u8 = b'd';
 

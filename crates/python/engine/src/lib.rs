@@ -11,7 +11,10 @@ mod key_value;
 mod local_time;
 mod passwords;
 mod phase;
+mod settings;
 mod shims;
+mod temporary;
+mod threads;
 
 mod wit {
     wit_bindgen::generate!({
@@ -66,10 +69,15 @@ fn start_interpreter() {
 
 /// An exception is printed, and gives false, as does that result.
 fn run(function: &str, arguments: impl for<'py> PyCallArgs<'py>) -> bool {
+    verdict_of(function, arguments) != 0
+}
+
+/// An exception is printed, and gives zero. A result that is no number gives one.
+fn verdict_of(function: &str, arguments: impl for<'py> PyCallArgs<'py>) -> u32 {
     Python::attach(|py| {
         let result =
             py.import("torpor_runtime.entry").and_then(|it| it.call_method1(function, arguments));
-        result.map_err(|error| error.display(py)).is_ok_and(|it| it.extract().unwrap_or(true))
+        result.map_err(|error| error.display(py)).map_or(0, |it| it.extract().unwrap_or(1))
     })
 }
 
@@ -86,6 +94,7 @@ extern "C" fn torpor_start() {
     STARTED.call_once(|| {
         start_interpreter();
         assert!(run("start", ()), "the runtime has not started");
+        settings::forget_names_read();
     });
 }
 
@@ -98,6 +107,7 @@ extern "C" fn torpor_reserve(length: usize) -> *mut u8 {
 #[unsafe(no_mangle)]
 unsafe extern "C" fn torpor_load(start: *mut u8, length: usize) -> bool {
     phase::enter(Phase::TopLevel);
+    shims::clock::begin_top_level();
     let mut target = [0; TARGET_BYTES_MAX];
     // SAFETY: the host has reserved it.
     target[..length].copy_from_slice(&unsafe { taken(start, length) });
@@ -105,15 +115,32 @@ unsafe extern "C" fn torpor_load(start: *mut u8, length: usize) -> bool {
 }
 
 #[unsafe(no_mangle)]
-unsafe extern "C" fn torpor_warm_up(start: *mut u8, length: usize) -> bool {
+extern "C" fn torpor_set_up(step: u32) -> u32 {
+    verdict_of("set_up", (step,))
+}
+
+fn answer_early(function: &str, request: Box<[u8]>) -> bool {
     phase::enter(Phase::WarmUp);
+    let is_answered = run(function, (String::from_utf8_lossy(&request),));
+    shims::clock::end_warm_up();
+    is_answered
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn torpor_rehearse(start: *mut u8, length: usize) -> bool {
     // SAFETY: the host has reserved it.
-    run("warm_up", (String::from_utf8_lossy(&unsafe { taken(start, length) }),))
+    answer_early("rehearse", unsafe { taken(start, length) })
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn torpor_warm_up(start: *mut u8, length: usize) -> bool {
+    // SAFETY: the host has reserved it.
+    answer_early("warm_up", unsafe { taken(start, length) })
 }
 
 #[unsafe(no_mangle)]
 extern "C" fn torpor_settings_read() {
-    assert!(run("print_settings_read", ()));
+    shims::print(shims::STDOUT, &settings::names_read());
 }
 
 #[unsafe(no_mangle)]
@@ -156,17 +183,10 @@ mod _torpor {
     use crate::key_value::{Bucket, Cas, StoreError};
     #[pymodule_export]
     use crate::local_time::{set_zone, set_zone_when_needed};
-
-    #[pyfunction]
-    fn settings() -> Vec<(String, String)> {
-        wasip2::cli::environment::get_environment()
-    }
-
-    /// It leaves nothing else of the settings in the heap.
-    #[pyfunction]
-    fn setting(name: &[u8]) -> Option<Vec<u8>> {
-        settings().into_iter().find(|it| it.0.as_bytes() == name).map(|it| it.1.into())
-    }
+    #[pymodule_export]
+    use crate::settings::{setting, settings};
+    #[pymodule_export]
+    use crate::threads::ThreadState;
 
     #[pyfunction]
     fn is_in_call() -> bool {

@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from typing import Any, NamedTuple, Protocol
 from urllib.parse import quote
 
-from torpor_runtime.node import NodeError, post
+from torpor_runtime.node import NodeError, ask
 
 __all__ = ["Answer", "ChannelError", "Closed", "Socket", "publish", "subscribe"]
 
@@ -56,7 +56,7 @@ def publish(channel: str, message: str | bytes) -> int:
     kind = "text/plain" if isinstance(message, str) else "application/octet-stream"
     path = f"/channels/{quote(checked(channel), safe='')}"
     headers = {"content-type": kind}
-    answer = post("channels.self", path, as_bytes(message), headers, ChannelError)
+    answer = ask("channels.self", path, as_bytes(message), headers, ChannelError)
     return int(answer["subscribers"])
 
 

@@ -4,7 +4,7 @@ import json
 import math
 from collections.abc import Mapping
 
-from torpor_runtime.node import NodeError, post
+from torpor_runtime.node import NodeError, ask
 
 __all__ = ["JobError", "send"]
 
@@ -41,4 +41,4 @@ def send(
         "prefer": "respond-async",
         "torpor-delay-ms": str(math.ceil(delay * 1000)),
     }
-    return str(post(service or "self.jobs", path, data, fields, JobError)["id"])
+    return str(ask(service or "self.jobs", path, data, fields, JobError)["id"])

@@ -6,18 +6,16 @@ from base64 import b64decode, b64encode
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from functools import cache
 from typing import Any, NamedTuple, Self
-from urllib.error import HTTPError
 from urllib.parse import quote, urlencode
-from urllib.request import Request, urlopen
 
 import _torpor
 from _torpor import StoreError
-from torpor_runtime import host
+from torpor_runtime import host, node
 
 __all__ = ["Batch", "BatchResult", "Store", "StoreError", "open"]
 
 # It has what WASI's interface lacks.
-STORES = "http://stores.self.torpor.internal/"
+STORES = "stores.self"
 PAGE_MAX = 1000
 
 
@@ -35,14 +33,8 @@ def as_bytes(value: bytes | str) -> bytes:
 def ask(store: str, path: str, body: object = None) -> Any:
     host.require("use a key-value store")
     data = None if body is None else json.dumps(body).encode()
-    try:
-        with urlopen(
-            Request(f"{STORES}{quote(store, safe='')}/{path}", data)
-        ) as answer:
-            return json.load(answer)
-    except HTTPError as answer:
-        problem = json.load(answer)
-        raise StoreError(f"{problem['detail']} ({problem['code']})") from None
+    target = f"/{quote(store, safe='')}/{path}"
+    return node.ask(STORES, target, data, {}, lambda it: StoreError(node.describe(it)))
 
 
 def encoded(value: bytes | str) -> dict[str, object]:

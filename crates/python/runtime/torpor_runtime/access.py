@@ -16,9 +16,12 @@ def access(
     follow_symlinks: bool = True,
 ) -> bool:
     try:
-        is_folder = stat.S_ISDIR(os.stat(path, dir_fd=dir_fd).st_mode)
-        if mode & os.W_OK or (mode & os.X_OK and not is_folder):
+        status = os.stat(path, dir_fd=dir_fd)
+        if mode & os.X_OK and not stat.S_ISDIR(status.st_mode):
             return False
+        if mode & os.W_OK:
+            # It changes nothing, and fails outside `/tmp`.
+            os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns), dir_fd=dir_fd)
         if mode:
             os.close(os.open(path, os.O_RDONLY, dir_fd=dir_fd))
     except OSError:

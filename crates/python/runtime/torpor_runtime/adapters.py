@@ -11,19 +11,29 @@ from . import (
     locales,
     locks,
     loops,
+    pools,
     schemas,
-    sqlite,
     strftime,
-    temporary,
     threads,
 )
 
+
+def adapt_tempfile(tempfile: Any) -> None:
+    # It would search for a folder that it can write to.
+    tempfile.tempdir = "/tmp"
+
+
+def adapt_threading(threading: Any) -> None:
+    locks.adapt(threading)
+    threads.adapt(threading)
+
+
 ALL: dict[str, Callable[[Any], None]] = {
-    "anyio._backends._asyncio": threads.adapt_anyio,
-    "asgiref.sync": threads.adapt_asgiref,
-    "asyncio.base_events": threads.adapt_loop,
+    "anyio._backends._asyncio": pools.adapt_anyio,
+    "asgiref.sync": pools.adapt_asgiref,
+    "asyncio.base_events": pools.adapt_loop,
     "asyncio.selector_events": loops.adapt,
-    "concurrent.futures.thread": threads.adapt_pools,
+    "concurrent.futures.thread": pools.adapt_executors,
     "httpx._transports.default": client_httpx.adapt,
     "httpx2._transports.default": client_httpx.adapt,
     "locale": locales.adapt,
@@ -31,12 +41,11 @@ ALL: dict[str, Callable[[Any], None]] = {
     "posixpath": home.adapt,
     "queue": locks.adapt_queue,
     "requests.adapters": client.adapt_requests,
-    "sentry_sdk.worker": threads.adapt_sentry,
+    "sentry_sdk.worker": pools.adapt_sentry,
     "sqlalchemy.engine.base": schemas.adapt_engines,
     "sqlalchemy.sql.schema": schemas.adapt,
-    "sqlite3.dbapi2": sqlite.adapt,
-    "tempfile": temporary.adapt,
-    "threading": locks.adapt,
+    "tempfile": adapt_tempfile,
+    "threading": adapt_threading,
     "time": strftime.adapt,
     "urllib.request": client.adapt_urllib,
 }

@@ -37,8 +37,11 @@ class Application:
             vars(module).get("stream_uploads", isinstance(self.app, flask))
         )
 
-    def serve(self, request: Request, respond: Respond) -> None:
+    def serve(
+        self, request: Request, respond: Respond, has_lifespan: bool = True
+    ) -> list[str]:
+        """Gives the names of the work that is left undone."""
         if self.server:
-            self.server.serve(request, respond)
-        else:
-            wsgi.serve(self.app, request, respond, self.streams_uploads)
+            return self.server.serve(request, respond, has_lifespan)
+        wsgi.serve(self.app, request, respond, self.streams_uploads)
+        return []

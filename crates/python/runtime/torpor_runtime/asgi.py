@@ -14,6 +14,9 @@ from _torpor import Stream
 from . import loops
 from .messages import Request, Respond
 
+# Callbacks that lead to others get so many turns of the loop after a call's last task.
+LAST_TURNS_MAX = 100
+
 Message = dict[str, Any]
 App = Callable[
     [Message, Callable[[], Awaitable[Message]], Callable[[Message], Awaitable[None]]],
@@ -148,6 +151,11 @@ class Lifespan:
             )
 
 
+def name_of(work: object) -> str:
+    """Without its arguments, which may be a user's data."""
+    return getattr(work, "__qualname__", type(work).__name__)
+
+
 class Server:
     def __init__(self, app: App) -> None:
         self.app, self.loop = app, asyncio.new_event_loop()
@@ -159,18 +167,21 @@ class Server:
             return error
         return None
 
-    def serve(self, request: Request, respond: Respond) -> None:
+    def serve(
+        self, request: Request, respond: Respond, has_lifespan: bool
+    ) -> list[str]:
+        """Gives the names of the work that is left undone."""
         exchange, lifespan = Exchange(request, respond), None
         standing: set[asyncio.Task[Any]] = set()
 
         async def answer() -> None:
             nonlocal lifespan
-            lifespan = Lifespan(self.app)
-            await lifespan.announce("startup")
+            if has_lifespan:
+                lifespan = Lifespan(self.app)
+                await lifespan.announce("startup")
             standing.update(asyncio.all_tasks())
-            await self.app(
-                scope_of(request, lifespan.state), exchange.receive, exchange.send
-            )
+            scope = scope_of(request, lifespan.state if lifespan else {})
+            await self.app(scope, exchange.receive, exchange.send)
 
         async def finish() -> None:
             """The tasks that the request has left are its work after the response."""
@@ -186,8 +197,22 @@ class Server:
         finally:
             if lifespan and (error := self.run(lifespan.announce("shutdown"))):
                 traceback.print_exception(error)
-            # After a warm-up, none may be left for the calls.
-            if left := asyncio.all_tasks(self.loop):
-                for task in left:
-                    task.cancel()
-                self.run(asyncio.wait(left))
+            undone = self.end(lifespan.task if lifespan else None)
+        return undone
+
+    def end(self, own: object) -> list[str]:
+        """Cancels the tasks that are left. Gives their names, and those of the callbacks that will never run."""
+        loop: Any = self.loop
+        for _ in range(LAST_TURNS_MAX):
+            if not loop._ready:
+                break
+            loop.stop()
+            loop.run_forever()
+        tasks = asyncio.all_tasks(loop)
+        undone = {f"the task {name_of(it.get_coro())}" for it in tasks if it is not own}
+        if tasks:
+            for task in tasks:
+                task.cancel()
+            self.run(asyncio.wait(tasks))
+        due = (it for it in [*loop._ready, *loop._scheduled] if not it.cancelled())
+        return sorted(undone | {f"the callback {name_of(it._callback)}" for it in due})

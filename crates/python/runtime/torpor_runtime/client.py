@@ -7,7 +7,8 @@ import _socket
 import http.client
 import io
 import os
-from collections.abc import Iterable, Iterator, Mapping
+import ssl
+from collections.abc import Iterator, Mapping
 from contextlib import closing, suppress
 from importlib import import_module
 from types import SimpleNamespace
@@ -18,6 +19,7 @@ import _torpor
 
 from . import host
 from .messages import READ_BYTES, encoded, reader_of, write
+from .uploads import UNCONNECTED, Upload
 
 if TYPE_CHECKING:
     from _torpor import Awaited, Stream
@@ -26,8 +28,19 @@ if TYPE_CHECKING:
 Timeouts = tuple[object, object]
 
 PUBLIC_ROOTS = ("/certifi/cacert.pem", "/stripe/data/ca-certificates.crt")
-# How the names of the errors start that come before anything is sent.
-UNSENT = ("ConnectionRefused", "ConnectionTimeout", "Destination", "Dns")
+# Only the node knows these hosts.
+INTERNAL = ".torpor.internal"
+# What a manager of urllib3's pools may be given, as it does not bear on where a request goes or whom it trusts.
+PLAIN_POOL_OPTIONS = {"maxsize", "block", "strict"}
+# Through these an adapter of `requests` chooses its connection, and what that checks.
+ADAPTER_HOOKS = {
+    "build_connection_pool_key_attributes",
+    "cert_verify",
+    "get_connection",
+    "get_connection_with_tls_context",
+}
+# Neither trusts less than the node does.
+PLAIN_CONTEXTS = ssl.create_default_context, ssl._create_unverified_context
 
 
 def nanoseconds(timeout: Any) -> int | None:
@@ -37,13 +50,14 @@ def nanoseconds(timeout: Any) -> int | None:
     return None if timeout is None else int(timeout * 1e9)
 
 
-def chunks_of(body: Any) -> Iterable[bytes]:
-    if hasattr(body, "read"):
-        chunks = iter(lambda: body.read(READ_BYTES) or None, None)
-    else:
+def upload_of(body: Any) -> Upload:
+    def chunks() -> Iterator[Any]:
+        if hasattr(body, "read"):
+            return iter(lambda: body.read(READ_BYTES) or None, None)
         is_whole = isinstance(body, str | bytes | bytearray | memoryview)
-        chunks = iter([body] if is_whole else body or [])
-    return (it.encode() if isinstance(it, str) else it for it in chunks)
+        return iter([body] if is_whole else body or [])
+
+    return Upload(body, chunks)
 
 
 def begin(
@@ -65,32 +79,48 @@ def begin(
     )
 
 
+def answer_of(
+    awaited: "Awaited", upload: Upload
+) -> "tuple[int, list[tuple[str, bytes]], Stream] | None":
+    try:
+        return awaited.answer()
+    except OSError as error:
+        upload.end_with(error)
+        raise
+
+
 def exchange(
-    upload: "Stream", awaited: "Awaited", chunks: Iterable[bytes]
+    body: "Stream", awaited: "Awaited", upload: Upload
 ) -> "tuple[int, list[tuple[str, bytes]], Stream]":
     # A server may answer without reading it all, so only the answer tells.
-    with closing(upload):
-        for chunk in chunks:
+    with closing(body):
+        for chunk in upload:
             try:
-                write(upload, chunk)
+                write(body, chunk)
             except OSError:
                 break
         else:
             with suppress(OSError):
-                upload.finish()
-    while not (answer := awaited.answer()):
+                body.finish()
+    while not (answer := answer_of(awaited, upload)):
         awaited.wait()
     return answer
 
 
 def send(
-    method: str, url: str, headers: Mapping[str, Any], body: Any, timeouts: Timeouts
+    method: str,
+    url: str,
+    headers: Mapping[str, Any],
+    upload: Upload,
+    timeouts: Timeouts,
 ) -> Any:
     """Gives an `http.client.HTTPResponse`, or raises an `OSError`."""
     try:
         begun = begin(method, url, encoded(headers.items()), timeouts)
-        status, fields, download = exchange(*begun, chunks_of(body))
+        status, fields, download = exchange(*begun, upload)
     except (ConnectionError, TimeoutError) as error:
+        if upload.has_failed:
+            raise
         raise type(error)(f"{error} for {urlsplit(url).hostname}") from None
 
     socket: Any = SimpleNamespace(makefile=lambda _: reader_of(download))
@@ -109,11 +139,25 @@ def is_usual(verify: object) -> bool:
     return verify is True or isinstance(verify, str) and verify.endswith(PUBLIC_ROOTS)
 
 
+def has_usual_roots() -> bool:
+    """Whether OpenSSL's variables leave the default authorities as they are."""
+    return is_usual(os.getenv("SSL_CERT_FILE") or True) and not os.getenv(
+        "SSL_CERT_DIR"
+    )
+
+
+def is_internal(url: str) -> bool:
+    return (urlsplit(url).hostname or "").rstrip(".").endswith(INTERNAL)
+
+
 def find_proxies() -> dict[str, str]:
     """The library lists the environment for this, which counts as a read of every secret."""
     names = {it: f"{it}_proxy" for it in ("all", "ftp", "http", "https", "no")}
     found = {it: os.getenv(name, os.getenv(name.upper())) for it, name in names.items()}
-    return {it: value for it, value in found.items() if value}
+    proxies = {it: value for it, value in found.items() if value}
+    if proxies.keys() - {"no"} and proxies.get("no") != "*":
+        proxies["no"] = ",".join(filter(None, [proxies.get("no"), INTERNAL]))
+    return proxies
 
 
 def adapt_urllib(module: Any) -> None:
@@ -134,9 +178,10 @@ def adapt_urllib(module: Any) -> None:
             plain_init(self, debuglevel, context, check_hostname)
 
     def do_open(self: object, connection: type, request: Any, **options: Any) -> Any:
-        is_plain = connection in (
-            http.client.HTTPConnection,
-            http.client.HTTPSConnection,
+        is_plain = connection is http.client.HTTPConnection or (
+            connection is http.client.HTTPSConnection
+            and ssl._create_default_https_context in PLAIN_CONTEXTS
+            and has_usual_roots()
         )
         if (
             request.has_proxy()
@@ -146,8 +191,9 @@ def adapt_urllib(module: Any) -> None:
         ):
             return plain_open(self, connection, request, **options)
         given = request.get_method(), request.full_url, dict(request.header_items())
+        upload = upload_of(request.data)
         try:
-            response = send(*given, request.data, (request.timeout, request.timeout))
+            response = send(*given, upload, (request.timeout, request.timeout))
         except OSError as error:
             raise module.URLError(error) from None
         response.msg = response.reason
@@ -159,6 +205,9 @@ def adapt_urllib(module: Any) -> None:
 
 class Pool:
     """Takes the place of urllib3's pool of connections, for one request of `requests`."""
+
+    # It would ignore any setting, so that must fail.
+    __slots__ = "url", "urllib3"
 
     def __init__(self, url: str) -> None:
         self.url, self.urllib3 = url, import_module("urllib3")
@@ -192,14 +241,18 @@ class Pool:
         errors, timeout = self.urllib3.exceptions, timeout.clone()
         timeout.start_connect()
         timeouts = timeout.connect_timeout, timeout.read_timeout
+        upload = upload_of(body)
         try:
-            sent = send(method, self.url, headers, body, timeouts)
-        except TimeoutError as error:
-            if str(error).startswith(UNSENT):
-                raise errors.ConnectTimeoutError(str(error)) from None
-            raise errors.ReadTimeoutError(None, self.url, str(error)) from None
+            sent = send(method, self.url, headers, upload, timeouts)
         except OSError as error:
-            if str(error).startswith(UNSENT):
+            if upload.has_failed:
+                raise errors.ProtocolError("Connection aborted.", error) from error
+            is_unconnected = str(error).startswith(UNCONNECTED)
+            if isinstance(error, TimeoutError):
+                if is_unconnected:
+                    raise errors.ConnectTimeoutError(str(error)) from None
+                raise errors.ReadTimeoutError(None, self.url, str(error)) from None
+            if is_unconnected:
                 raise errors.NewConnectionError(None, str(error)) from None
             if str(error).startswith("Tls"):
                 raise errors.SSLError(str(error)) from None
@@ -230,19 +283,29 @@ def adapt_requests(module: Any) -> None:
     adapter = module.HTTPAdapter
     plain_send, plain_verify = adapter.send, adapter.cert_verify
 
+    usual_pools = dict(import_module("urllib3.poolmanager").pool_classes_by_scheme)
+
+    def is_plain(self: Any) -> bool:
+        """Whether nothing of the app's has a say in the adapter's connections."""
+        manager = self.poolmanager
+        return (
+            type(manager) is module.PoolManager
+            and manager.pool_classes_by_scheme == usual_pools
+            and manager.connection_pool_kw.keys() <= PLAIN_POOL_OPTIONS
+            and all(
+                getattr(getattr(self, name), "__func__", None) is hook
+                for name, hook in usual_hooks.items()
+            )
+        )
+
     def send_prepared(self: Any, request: Any, *given: Any, **options: Any) -> Any:
         options |= zip(["stream", "timeout", "verify", "cert", "proxies"], given)
-        chosen = self.poolmanager.connection_pool_kw.keys() - {
-            "maxsize",
-            "block",
-            "strict",
-        }
-        is_proxied = module.select_proxy(request.url, options.get("proxies"))
-        self.uses_socket = (
-            chosen
-            or is_proxied
+        verify = options.get("verify", True)
+        self.uses_socket = not is_internal(request.url) and (
+            not is_plain(self)
+            or module.select_proxy(request.url, options.get("proxies"))
             or options.get("cert")
-            or not is_usual(options.get("verify", True))
+            or not is_usual(module.DEFAULT_CA_BUNDLE_PATH if verify is True else verify)
         )
         return plain_send(self, request, **options)
 
@@ -265,3 +328,4 @@ def adapt_requests(module: Any) -> None:
         "get_connection",
     }:
         setattr(adapter, name, through_node(getattr(adapter, name)))
+    usual_hooks = {it: vars(adapter)[it] for it in ADAPTER_HOOKS & vars(adapter).keys()}

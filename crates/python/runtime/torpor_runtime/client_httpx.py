@@ -1,8 +1,9 @@
 """Makes `httpx` and `httpx2` send through the node, as `client` does for other libraries."""
 
+import asyncio
 import inspect
-import os
 import sys
+import time
 from collections.abc import AsyncIterator, Iterator
 from contextlib import closing, contextmanager, suppress
 from http.client import responses
@@ -11,22 +12,36 @@ from typing import Any
 from _torpor import Stream
 
 from . import client, loops, messages
+from .uploads import UNSENT, Upload
 
-# With any of these, a transport opens sockets of its own.
-OPTIONS = ["cert", "proxy", "uds", "local_address"]
+# With any other, a transport opens sockets of its own.
+PLAIN_OPTIONS = {"http1", "http2", "limits", "retries", "socket_options", "trust_env"}
+# Of a request. They choose the name that is checked, and the request's line.
+SOCKET_EXTENSIONS = {"sni_hostname", "target"}
+
+
+def pauses(retries: int) -> Iterator[float]:
+    """In seconds, before each retry, as in `httpcore`."""
+    return (0.25 * 2**it if it else 0 for it in range(retries))
+
+
+def upload_of(request: Any, chunks: Any) -> Upload:
+    """The library wraps the app's own object anew for each request."""
+    stream = request.stream
+    return Upload(getattr(stream, "_stream", stream), lambda: chunks(stream))
 
 
 def adapt(module: Any) -> None:
     httpx: Any = sys.modules[module.__name__.partition(".")[0]]
 
     @contextmanager
-    def translating(request: Any) -> Iterator[None]:
+    def translating(request: Any, upload: Upload | None = None) -> Iterator[None]:
         try:
             yield
         except OSError as error:
-            is_unsent = str(error).startswith(
-                (*client.UNSENT, "HttpRequestDenied", "Tls", "[Errno")
-            )
+            if upload and upload.has_failed:
+                raise
+            is_unsent = str(error).startswith((*UNSENT, "[Errno"))
             if isinstance(error, TimeoutError):
                 kind = httpx.ConnectTimeout if is_unsent else httpx.ReadTimeout
             else:
@@ -58,6 +73,11 @@ def adapt(module: Any) -> None:
             raise httpx.UnsupportedProtocol(
                 "Request URL is missing an 'http://' or 'https://' protocol."
             )
+        for name in filter(request.extensions.get, SOCKET_EXTENSIONS):
+            raise ValueError(
+                f"the node cannot honour the extension `{name}`: give the client an "
+                "`ssl` context of its own as `verify`, so that it uses a socket"
+            )
         timeouts = request.extensions.get("timeout", {})
         headers = [(name.decode(), value) for name, value in request.headers.raw]
         return client.begin(
@@ -82,38 +102,42 @@ def adapt(module: Any) -> None:
         )
 
     def handle_request(request: Any) -> Any:
-        with translating(request):
-            upload, awaited = begin(request)
-            return response(request, *client.exchange(upload, awaited, request.stream))
+        upload = upload_of(request, iter)
+        with translating(request, upload):
+            body, awaited = begin(request)
+            return response(request, *client.exchange(body, awaited, upload))
 
     async def handle_async_request(request: Any) -> Any:
-        with translating(request):
-            upload, awaited = begin(request)
+        upload = upload_of(request, aiter)
+        with translating(request, upload):
+            body, awaited = begin(request)
             with closing(awaited):
-                with closing(upload):
-                    async for chunk in request.stream:
+                with closing(body):
+                    async for chunk in upload:
                         try:
-                            await loops.write(upload, chunk)
+                            await loops.write(body, chunk)
                         except OSError:
                             break
                     else:
                         with suppress(OSError):
-                            upload.finish()
-                while not (answer := awaited.answer()):
+                            body.finish()
+                while not (answer := client.answer_of(awaited, upload)):
                     await loops.ready(awaited)
             return response(request, *answer)
 
     def with_retries(handle: Any, retries: int) -> Any:
         def attempts(request: Any) -> Any:
-            for _ in range(retries):
+            for pause in pauses(retries):
                 with suppress(httpx.ConnectError, httpx.ConnectTimeout):
                     return handle(request)
+                time.sleep(pause)
             return handle(request)
 
         async def async_attempts(request: Any) -> Any:
-            for _ in range(retries):
+            for pause in pauses(retries):
                 with suppress(httpx.ConnectError, httpx.ConnectTimeout):
                     return await handle(request)
+                await asyncio.sleep(pause)
             return await handle(request)
 
         return async_attempts if inspect.iscoroutinefunction(handle) else attempts
@@ -124,10 +148,9 @@ def adapt(module: Any) -> None:
 
         def init(self: Any, *given: Any, **options: Any) -> None:
             options |= zip(names, given)
-            has_own_roots = os.getenv("SSL_CERT_FILE") or os.getenv("SSL_CERT_DIR")
             if (
-                any(map(options.get, OPTIONS))
-                or has_own_roots
+                any(map(options.get, options.keys() - PLAIN_OPTIONS - {"verify"}))
+                or not client.has_usual_roots()
                 or not client.is_usual(options.get("verify", True))
             ):
                 plain_init(self, **options)
@@ -159,6 +182,9 @@ def adapt(module: Any) -> None:
 
 class NoPool:
     """The node keeps the connections."""
+
+    # It would ignore any setting, so that must fail.
+    __slots__ = "handle_request", "handle_async_request"
 
     def __init__(self, handle: Any) -> None:
         self.handle_request = self.handle_async_request = handle

@@ -1,8 +1,8 @@
 """What the engine's exports call, in the order in which they are listed here. Each step starts from a snapshot."""
 
+import atexit
 import json
 import logging
-import os
 import sys
 import time
 import traceback
@@ -21,6 +21,7 @@ from . import (
     host,
     imports,
     local_time,
+    setup,
     top_level,
 )
 from . import warm_up as warm_ups
@@ -49,8 +50,10 @@ ADVICE = {
         "Top-level code has no network. Move such work, as a migration or adding the first rows, "
         "into a view, or run it from your own machine."
     ),
-    "Read-only file system": "A service's files are read-only. Keep data in PostgreSQL, or in a key-value store.",
+    "Read-only file system": "A service's files are read-only, and `/tmp` ends with each call. Keep data in PostgreSQL, or in a key-value store.",
 }
+# What `torpor_set_up` gives after the last step.
+NO_SUCH_STEP = 2
 
 application: Application
 
@@ -75,13 +78,28 @@ def load(target: str) -> bool:
     def import_app() -> None:
         global application
         imports.enter_project()
-        with top_level.watching():
-            application = Application(target)
-        frameworks.finish_setup(application.app)
-        host.refusals.clear()
-        heap.freeze()
+        top_level.start_watching()
+        application = Application(target)
+        top_level.warn_of_refusals()
+        setup.plan(application.app)
 
     return top_level.attempt(import_app, ADVICE)
+
+
+def set_up(step: int) -> int:
+    if step < len(setup.steps):
+        return top_level.attempt(setup.steps[step].run)
+    setup.steps.clear()
+    top_level.stop_watching()
+    heap.freeze()
+    return NO_SUCH_STEP
+
+
+def rehearse(request: str) -> bool:
+    generators.seed_anew()
+    return top_level.attempt(
+        lambda: warm_ups.rehearse(application, json.loads(request))
+    )
 
 
 def warm_up(request: str) -> bool:
@@ -89,11 +107,8 @@ def warm_up(request: str) -> bool:
     return top_level.attempt(lambda: warm_ups.answer(application, json.loads(request)))
 
 
-def print_settings_read() -> None:
-    os.write(1, b"".join(it + b"\n" for it in sorted(environment.recorder.read)))
-
-
 def seal() -> None:
+    top_level.stop_watching()
     environment.stop_recording()
     generators.forget_seeds()
     heap.freeze()
@@ -113,10 +128,11 @@ def serve(
     generators.seed_anew()
     forks.enter_child()
     try:
-        application.serve(
-            Request(method, scheme, authority, target, headers, body), _torpor.respond
-        )
+        request = Request(method, scheme, authority, target, headers, body)
+        if undone := application.serve(request, _torpor.respond):
+            host.say(f"warning: the call has ended before {', '.join(undone)}")
     finally:
+        atexit._run_exitfuncs()
         for stream in filter(None, [sys.stdout, sys.stderr]):
             if not getattr(stream, "closed", False):
                 stream.flush()

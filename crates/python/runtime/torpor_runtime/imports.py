@@ -10,9 +10,8 @@ from types import ModuleType
 from typing import Any
 
 from . import libpq
+from .folders import FRAMEWORK, PACKAGES, PROJECT
 
-# The top folders of the archives, as in `engine/src/format.rs`.
-PROJECT, FRAMEWORK, PACKAGES = "/app", "/framework", "/packages"
 LIBRARY = sys.path[0]
 # In any Python, a project cannot replace these with modules of its own.
 STARTUP = {

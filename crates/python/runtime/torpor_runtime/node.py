@@ -1,31 +1,43 @@
-"""Requests to the node's own addresses, for the package `torpor`."""
+"""Requests to the node's own addresses, for the package `torpor`. No proxy or opener of the app's sees them."""
 
 import json
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import Any
-from urllib.error import HTTPError
-from urllib.request import Request, urlopen
+
+from . import client
+
+Problem = Mapping[str, str]
+
+
+def describe(problem: Problem) -> str:
+    return f"{problem['detail']} ({problem['code']})"
 
 
 class NodeError(OSError):
-    def __init__(self, problem: Mapping[str, str]) -> None:
-        super().__init__(f"{problem['detail']} ({problem['code']})")
+    def __init__(self, problem: Problem) -> None:
+        super().__init__(describe(problem))
         self.code, self.executed = problem["code"], problem["executed"]
 
 
-def post(
+def ask(
     name: str,
     path: str,
-    body: bytes,
-    headers: dict[str, str],
-    error: type[NodeError],
+    body: bytes | None,
+    headers: Mapping[str, str],
+    error: Callable[[Problem], Exception],
 ) -> Any:
-    """Gives the JSON of the answer, and raises `error` for a problem."""
-    request = Request(
-        f"http://{name}.torpor.internal{path}", body, headers, method="POST"
+    """Posts the body, if there is one. Gives the JSON of the answer, and raises `error` for a problem."""
+    fields = {key.lower(): it for key, it in headers.items()}
+    if body is not None:
+        fields["content-length"] = str(len(body))
+    method, url = (
+        "GET" if body is None else "POST",
+        f"http://{name}{client.INTERNAL}{path}",
     )
-    try:
-        with urlopen(request) as answer:
-            return json.load(answer)
-    except HTTPError as answer:
-        raise error(json.load(answer)) from None
+    with client.send(
+        method, url, fields, client.upload_of(body), (None, None)
+    ) as answer:
+        content = json.load(answer)
+    if answer.status >= 300:
+        raise error(content)
+    return content

@@ -5,10 +5,13 @@ the app takes to that database, if a table is missing.
 """
 
 from collections.abc import Callable
-from functools import wraps
+from contextvars import Context, copy_context
+from functools import partial, wraps
 from typing import Any, NamedTuple
 
 import _torpor
+
+from .threads import Thread
 
 # PostgreSQL's advisory lock, which keeps two calls from making the same table.
 LOCK = int.from_bytes(b"torpor")
@@ -19,6 +22,8 @@ class Schema(NamedTuple):
     engine: Any
     question: str
     create: Callable[[Any], None]
+    # That of top-level code. The app's listeners must not see a request's, which may name a tenant's schema.
+    context: Context
 
 
 due: list[Schema] = []
@@ -46,11 +51,13 @@ def create_in_turn(connection: Any, create: Callable[[Any], None]) -> None:
         connection.exec_driver_sql("COMMIT")
 
 
-def make_missing(schema: Schema, connection: Any) -> None:
-    with connection.begin():
-        is_missing = not connection.exec_driver_sql(schema.question).scalar()
-    if is_missing:
-        create_in_turn(connection, schema.create)
+def make_missing(schema: Schema) -> None:
+    """Its connection goes back to the pool, which takes the options of the schema's engine off it."""
+    with schema.engine.connect() as connection:
+        with connection.begin():
+            is_missing = not connection.exec_driver_sql(schema.question).scalar()
+        if is_missing:
+            create_in_turn(connection, schema.create)
 
 
 def database_of(engine: Any) -> object:
@@ -63,21 +70,15 @@ def adapt_engines(base: Any) -> None:
 
     @wraps(plain)
     def raw_connection(engine: Any, *given: Any, **named: Any) -> Any:
-        raw = plain(engine, *given, **named)
         taken = [it for it in due if database_of(it.engine) == database_of(engine)]
         due[:] = [it for it in due if it not in taken]
         try:
             for schema in taken:
-                if schema.engine.pool is engine.pool:
-                    make_missing(schema, base.Connection(schema.engine, raw))
-                else:
-                    with schema.engine.connect() as connection:
-                        make_missing(schema, connection)
+                Thread().run(partial(schema.context.run, make_missing, schema))
         except BaseException:
             due.extend(taken)
-            raw.close()
             raise
-        return raw
+        return plain(engine, *given, **named)
 
     base.Engine.raw_connection = raw_connection
 
@@ -117,8 +118,7 @@ def adapt(schema: Any) -> None:
             if it.column is None and not it.optional
         ]
         question = question_for(bind, meant + sequences)
-        due.append(
-            Schema(bind, question, lambda it: plain(metadata, it, meant, checkfirst))
-        )
+        create = partial(plain, metadata, tables=meant, checkfirst=checkfirst)
+        due.append(Schema(bind, question, create, copy_context()))
 
     schema.MetaData.create_all = create_all

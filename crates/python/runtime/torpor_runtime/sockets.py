@@ -1,7 +1,6 @@
-"""Tells top-level code why it has no sockets and lookups. `urllib3` asks for one as it is imported."""
+"""Tells top-level code why it has no sockets and lookups. `urllib3` asks for a socket as it is imported."""
 
 import _socket
-import errno
 from collections.abc import Callable
 from typing import Any
 
@@ -13,9 +12,11 @@ LOOKUPS = [
 ]
 
 
-def guarded(function: Callable[..., Any]) -> Callable[..., Any]:
+def guarded(
+    function: Callable[..., Any], may_be_probe: bool = False
+) -> Callable[..., Any]:
     def call(*arguments: Any, **named: Any) -> Any:
-        host.require("use the network")
+        host.require("use the network", may_be_probe=may_be_probe)
         return function(*arguments, **named)
 
     return call
@@ -23,18 +24,7 @@ def guarded(function: Callable[..., Any]) -> Callable[..., Any]:
 
 class Socket(_socket.socket):
     __slots__ = ()
-    __init__ = guarded(_socket.socket.__init__)
-
-    def getsockname(self) -> Any:
-        """The C library traps here after a connection has failed."""
-        try:
-            self.getpeername()
-        except OSError as error:
-            if error.errno == errno.EBADF:
-                raise
-            is_six = self.family == _socket.AF_INET6
-            return ("::", 0, 0, 0) if is_six else ("0.0.0.0", 0)
-        return super().getsockname()
+    __init__ = guarded(_socket.socket.__init__, may_be_probe=True)
 
 
 names = vars(_socket)

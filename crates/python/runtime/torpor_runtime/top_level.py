@@ -4,15 +4,14 @@ import os
 import random
 import sys
 import traceback
-from collections.abc import Callable, Iterator, Mapping
-from contextlib import contextmanager
+from collections.abc import Callable, Mapping
 from importlib.machinery import SourceFileLoader
 from types import CodeType
 from typing import Any
 
-from . import generators, imports
+from . import folders, generators, host, imports
 
-PROJECT = f"{imports.PROJECT}/"
+PROJECT = f"{folders.PROJECT}/"
 # The frames of these tell the app's author nothing.
 OF_RUNTIME = (
     "<frozen importlib.",
@@ -24,6 +23,8 @@ CLOCKS = {"time", "time_ns", "monotonic", "monotonic_ns", "perf_counter"}
 monitoring: Any = getattr(sys, "monitoring")
 # An ID that Python assigns to no debugger or profiler.
 TOOL = 4
+watched: list[CodeType] = []
+warnings: set[str] = set()
 
 
 def value_from(function: Any, first: object) -> str | None:
@@ -46,9 +47,9 @@ def value_from(function: Any, first: object) -> str | None:
 
 
 def attempt(work: Callable[[], object], advice: Mapping[str, str] = {}) -> bool:
-    """A failure is printed, with the advice for each cause that it names."""
+    """The work fails by giving False, or by an exception. That is printed, with the advice for each cause that it names."""
     try:
-        work()
+        return work() is not False
     except SystemExit as end:
         print(
             end.code
@@ -64,16 +65,28 @@ def attempt(work: Callable[[], object], advice: Mapping[str, str] = {}) -> bool:
         text = "".join(report.format())
         sys.stderr.write(text)
         sys.stderr.writelines(f"{it}\n" for key, it in advice.items() if key in text)
-    else:
-        return True
     return False
 
 
-@contextmanager
-def watching() -> Iterator[None]:
+def warn(place: str, text: str) -> None:
+    if (line := f"warning: {place}: top-level code {text}") not in warnings:
+        warnings.add(line)
+        host.say(line)
+
+
+def warn_of_refusals() -> None:
+    for refusal in host.refusals:
+        if place := refusal.place_in_project():
+            warn(
+                place,
+                f"goes on after an error, as {refusal.text}. All calls share what it "
+                "falls back to: do that work inside a view.",
+            )
+    host.refusals.clear()
+
+
+def start_watching() -> None:
     plain_get_code = SourceFileLoader.get_code
-    watched: list[CodeType] = []
-    warnings: dict[str, None] = {}
     functions = tuple(map(type, (len, str.join, attempt, random.seed, os.getpid)))
 
     def watch(code: object) -> None:
@@ -91,19 +104,20 @@ def watching() -> Iterator[None]:
 
     def on_call(code: CodeType, _: int, function: object, first: object) -> None:
         if type(function) in functions and (value := value_from(function, first)):
-            file = code.co_filename.removeprefix(PROJECT)
-            place = f"{file}:{sys._getframe(1).f_lineno}"
-            text = f"top-level code takes {value}. All calls share what it gets"
-            warnings[f"warning: {place}: {text}: take it inside a view.\n"] = None
+            warn(
+                f"{code.co_filename.removeprefix(PROJECT)}:{sys._getframe(1).f_lineno}",
+                f"takes {value}. All calls share what it gets: take it inside a view.",
+            )
 
     monitoring.use_tool_id(TOOL, __name__)
     monitoring.register_callback(TOOL, monitoring.events.CALL, on_call)
     setattr(SourceFileLoader, "get_code", get_code)
-    try:
-        yield
-    finally:
+
+
+def stop_watching() -> None:
+    if monitoring.get_tool(TOOL) == __name__:
         delattr(SourceFileLoader, "get_code")
-        for code in watched:
-            monitoring.set_local_events(TOOL, code, 0)
+        while watched:
+            monitoring.set_local_events(TOOL, watched.pop(), 0)
         monitoring.free_tool_id(TOOL)
-        sys.stderr.writelines(warnings)
+        warnings.clear()

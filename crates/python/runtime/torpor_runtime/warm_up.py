@@ -1,6 +1,13 @@
-"""Answers one of the manifest's `[[build.warm_up]]` requests, inside the guest."""
+"""Answers one of the manifest's `[[build.warm_up]]` requests, inside the guest.
 
+A warm-up's memory becomes the image, so it runs no lifespan and no exit hooks. A rehearsal runs first, with both, on
+memory that is thrown away. It shows whether they would change the answer, or act on what the request has left.
+"""
+
+import atexit
+import hashlib
 from collections.abc import Sequence
+from contextvars import copy_context
 from typing import Any
 
 from _torpor import Stream
@@ -14,7 +21,7 @@ class Body:
     """It gives its content once, and takes anything."""
 
     def __init__(self, content: bytes = b"") -> None:
-        self.content = content
+        self.content, self.taken = content, hashlib.sha256()
 
     def is_ready(self) -> bool:
         return True
@@ -24,6 +31,7 @@ class Body:
         return piece or None
 
     def write(self, data: bytes, start: int, /) -> int:
+        self.taken.update(data[start:])
         return len(data)
 
     def close(self) -> None:
@@ -32,12 +40,15 @@ class Body:
     wait = finish = close
 
 
-def answer(application: Application, request: dict[str, Any]) -> None:
-    statuses: list[int] = []
+def send(
+    application: Application, request: dict[str, Any], has_lifespan: bool
+) -> tuple[int, list[str]]:
+    """Gives the status, and the work that is left undone."""
+    statuses, body = list[int](), Body()
 
     def respond(status: int, _: Sequence[tuple[str, bytes]]) -> Stream:
         statuses.append(status)
-        return Body()
+        return body
 
     content = request["body"].encode()
     named = {"content-length": str(len(content))} | {
@@ -45,21 +56,41 @@ def answer(application: Application, request: dict[str, Any]) -> None:
     }
     authority = named.pop("host", "localhost")
     headers = [(name, value.encode()) for name, value in named.items()]
-    application.serve(
-        Request(
-            request["method"],
-            "http",
-            authority,
-            request["path"],
-            headers,
-            Body(content),
-        ),
-        respond,
+    given = Request(
+        request["method"], "http", authority, request["path"], headers, Body(content)
     )
-    if host.refusals:
-        raise SystemExit(host.refusals[0])
+    # What it sets in its context is no call's.
+    undone = copy_context().run(application.serve, given, respond, has_lifespan)
     [status] = statuses
+    host.say(f"torpor:answer {status} {body.taken.hexdigest()}")
+    return status, undone
+
+
+def rehearse(application: Application, request: dict[str, Any]) -> bool:
+    try:
+        status, _ = send(application, request, has_lifespan=True)
+        atexit._run_exitfuncs()
+    except Exception:
+        if not host.refusals:
+            raise
+    if host.refusals:
+        # If that was the request's own, the warm-up itself fails.
+        return host.drop(
+            f"the app's lifespan or exit hooks cannot run here: {host.refusals[0].text}"
+        )
     if status != request["status"] and (request["status"] or status >= 400):
         raise SystemExit(
             f"It was answered with the status {status}. If that is right, add `status = {status}`."
         )
+    return True
+
+
+def answer(application: Application, request: dict[str, Any]) -> bool:
+    try:
+        _, undone = send(application, request, has_lifespan=False)
+        reason = undone and f"it leaves {', '.join(undone)}, which each call would run"
+    except Exception:
+        reason = "it fails without the app's lifespan, which only a call runs"
+    if host.refusals:
+        raise SystemExit(host.refusals[0].with_places())
+    return not reason or host.drop(reason)

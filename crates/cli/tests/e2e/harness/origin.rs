@@ -136,7 +136,8 @@ fn serve(stream: impl Read + Write, seen: &Seen) -> io::Result<()> {
                 _ => std::thread::sleep(super::PATIENCE),
             }
         }
-        let length = head.lines().find_map(|line| line.strip_prefix("content-length: "));
+        let fields = head.to_ascii_lowercase();
+        let length = fields.lines().find_map(|line| line.strip_prefix("content-length: "));
         let mut body = vec![0; length.map_or(0, |length| length.parse().unwrap())];
         stream.read_exact(&mut body)?;
         seen.requests.lock().unwrap().push(format!("{head}{}", String::from_utf8_lossy(&body)));

@@ -11,11 +11,14 @@
 #define HAVE_X509_GET_SIGNATURE_INFO 1
 
 #include <errno.h>
+#include <netinet/tcp.h>
 #include <signal.h>
 #include <sys/socket.h>
 #include <sys/un.h>
 
 #define EHOSTDOWN 1000
+// The C library names this option, and refuses it.
+#undef TCP_USER_TIMEOUT
 
 // There are no local sockets, so this is only for the compiler.
 #define sockaddr_un local_address

@@ -4,19 +4,20 @@
 //! and C code reads the archives as Python does. The linker leads the library's imports here, by their names.
 //! Each function has the signature that the canonical ABI gives its import, and the library keeps that ABI.
 
+pub mod clock;
 mod files;
 mod streams;
 mod system;
 
 pub use files::forget_denials;
-pub use streams::watch;
+pub use streams::{print, watch};
 
 use std::cell::RefCell;
 
 /// Above any handle of the host's.
 const FIRST_HANDLE: u32 = 1 << 30;
 const STDIN: u32 = FIRST_HANDLE;
-const STDOUT: u32 = FIRST_HANDLE + 1;
+pub const STDOUT: u32 = FIRST_HANDLE + 1;
 const STDERR: u32 = FIRST_HANDLE + 2;
 /// A pollable.
 const READY: u32 = FIRST_HANDLE + 3;

@@ -5,6 +5,7 @@ use std::mem::MaybeUninit;
 
 use wasip2::cli::{stderr, stdout};
 
+use super::files::{Stream, bytes};
 use super::{
     FIRST_HANDLE, List, Opened, Outcome, READY, STDERR, STDIN, STDOUT, forget, host, shims, with,
 };
@@ -36,6 +37,13 @@ pub fn print(handle: u32, bytes: &[u8]) {
     let stream = if handle == STDOUT { stdout::get_stdout() } else { stderr::get_stderr() };
     // A log that takes no more must not fail the call.
     let _ = bytes.chunks(WRITE_BYTES_MAX).try_for_each(|it| stream.blocking_write_and_flush(it));
+}
+
+fn with_stream<T>(handle: u32, act: impl FnOnce(&mut Stream) -> T) -> T {
+    with(handle, |opened| match opened {
+        Opened::Stream(stream) => act(stream),
+        _ => unreachable!("the library knows its handles"),
+    })
 }
 
 fn poll(given: &[u32]) -> Vec<u32> {
@@ -84,8 +92,9 @@ shims! { "wasi:io/streams":
         }
     }
     "[resource-drop]output-stream" => fn(handle: u32) {
-        if handle < FIRST_HANDLE {
-            host!("wasi:io/streams@0.2.0", "[resource-drop]output-stream", handle: u32)
+        match handle {
+            FIRST_HANDLE.. => forget(handle),
+            _ => host!("wasi:io/streams@0.2.0", "[resource-drop]output-stream", handle: u32),
         }
     }
     "[method]input-stream.subscribe" => fn(handle: u32) -> u32 {
@@ -104,11 +113,7 @@ shims! { "wasi:io/streams":
         if handle < FIRST_HANDLE {
             return host!("wasi:io/streams@0.2.0", "[method]input-stream.read", handle: u32, length: u64, out: Out<List<u8>>);
         }
-        let read = |opened: &mut Opened| match opened {
-            Opened::Stream(stream) => stream.read(length),
-            _ => unreachable!("the library knows its handles"),
-        };
-        let bytes = if handle == STDIN { None } else { with(handle, read) };
+        let bytes = if handle == STDIN { None } else { with_stream(handle, |it| it.read(length)) };
         out.write(bytes.map(List::from).ok_or(StreamError::Closed).into());
     }
     "[method]output-stream.check-write" => fn(handle: u32, out: Out<u64>) {
@@ -121,11 +126,14 @@ shims! { "wasi:io/streams":
         if handle < FIRST_HANDLE {
             return host!("wasi:io/streams@0.2.0", "[method]output-stream.write", handle: u32, start: *const u8, length: usize, out: Out<()>);
         }
-        if length > 0 {
-            // SAFETY: the library passes a list, which lives until this returns.
-            print(handle, unsafe { std::slice::from_raw_parts(start, length) });
-        }
-        out.write(Outcome::Ok(()));
+        let written = match handle {
+            STDOUT | STDERR => {
+                print(handle, bytes(start, length));
+                Ok(())
+            }
+            _ => with_stream(handle, |it| it.write(bytes(start, length))),
+        };
+        out.write(written.or(Err(StreamError::Closed)).into());
     }
     "[method]output-stream.blocking-flush" => fn(handle: u32, out: Out<()>) {
         match handle {

@@ -1,40 +1,13 @@
-//! The environment, the monotonic clock and random bytes.
+//! The environment and random bytes.
 
-use std::cell::Cell;
 use std::mem::MaybeUninit;
 
-use wasip2::clocks::monotonic_clock;
 use wasip2::random::{insecure, random};
 
-use super::{List, READY, shims};
+use super::{List, shims};
 use crate::phase::{self, Phase};
 
-thread_local! {
-    /// Before a call the clock stands still, except that a wait moves it on and takes no time.
-    /// A call's clock starts from there.
-    static BEFORE_CALL_NS: Cell<u64> = const { Cell::new(0) };
-}
-
-fn now() -> u64 {
-    let in_call = if phase::now() == Phase::Call { monotonic_clock::now() } else { 0 };
-    BEFORE_CALL_NS.get() + in_call
-}
-
-fn timer(ns: u64) -> u32 {
-    if phase::now() == Phase::Call {
-        return monotonic_clock::subscribe_duration(ns).take_handle();
-    }
-    BEFORE_CALL_NS.set(BEFORE_CALL_NS.get().saturating_add(ns));
-    READY
-}
-
-shims! { "wasi:clocks/monotonic-clock":
-    "now" => fn() -> u64 { now() }
-    "subscribe-duration" => fn(ns: u64) -> u32 { timer(ns) }
-    "subscribe-instant" => fn(ns: u64) -> u32 { timer(ns.saturating_sub(now())) }
-}
-
-// The library would keep a copy. The runtime gives it each variable as a call begins.
+// The library would keep a copy. [`crate::settings`] stands behind its `getenv`.
 shims! { "wasi:cli/environment":
     "get-environment" => fn(out: &mut MaybeUninit<List<u32>>) { out.write(Vec::new().into()); }
 }

@@ -263,8 +263,9 @@ class cursor:
         if status == COPY_IN:
             cause: bytes | None = None
             try:
-                while data := file.read(size):
-                    data = data.encode(codec) if isinstance(data, str) else bytes(data)
+                while (data := file.read(size)) not in ("", b""):
+                    is_text = isinstance(data, str)
+                    data = data.encode(codec) if is_text else bytes(memoryview(data))
                     if pq.putCopyData(native, data, len(data)) < 0:
                         break
             except Exception as error:

@@ -185,6 +185,22 @@ fn psycopg2_gives_the_values_and_errors_of_its_native_code() {
     assert_eq!(visit(&cluster, "/", "a=b").0, "done");
 }
 
+#[test]
+#[ignore = "needs PostgreSQL, and Python and its registry"]
+fn python_stores_what_it_commits_and_nothing_else() {
+    let (cluster, postgres) = (Cluster::start_with(1, &OPEN_LOOPBACK), Database::postgres());
+    postgres.sql("CREATE SCHEMA tenant").ok();
+    // It looks at a connection before that is made, as the latest release does only to cancel.
+    let requirements = "psycopg==3.2.9\nsqlalchemy";
+    deploy_python(&cluster, &postgres, "transactions:app", requirements, &postgres.url());
+    for path in ["/rolled_back", "/rolled_back", "/beside_worker", "/timed_out"] {
+        visit(&cluster, path, "a=b");
+    }
+    assert_eq!(postgres.sql("TABLE public.orders").ok(), "beside a worker\n");
+    let sleepers = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'";
+    assert_eq!(postgres.sql(sleepers).ok(), "0\n");
+}
+
 /// The port of a proxy that resets each connection once its client has sent over 8 KiB.
 fn resetting(port: u16) -> u16 {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();

@@ -1,5 +1,9 @@
 //! Python's engine: WSGI and ASGI, files, packages, the HTTP clients, TLS and the warm-up.
 
+mod like_cpython;
+mod settings;
+mod trials;
+
 use std::ffi::OsStr;
 use std::fs;
 use std::os::unix::ffi::OsStrExt;
@@ -20,6 +24,20 @@ fn project(source: &str) -> (Cluster, Origin) {
     let more = weather("more.toml").replace("https://api.example.com", &origin.url);
     append(&cluster, "torpor.toml", &more);
     (cluster, origin)
+}
+
+/// Makes or changes the project in the folder `app`. The lines are the end of its manifest.
+fn bare_project(cluster: &Cluster, source: &str, lines: &str) {
+    let manifest =
+        format!("name = 'app'\nsource = 'app.wasm'\nbuild.python = 'app:app'\n{lines}\n");
+    fs::create_dir_all(cluster.path("app")).unwrap();
+    fs::write(cluster.path("app/torpor.toml"), manifest).unwrap();
+    fs::write(cluster.path("app/app.py"), source).unwrap();
+}
+
+/// For a manifest. Each path is given without its first slash.
+fn warm_ups(paths: impl IntoIterator<Item = impl std::fmt::Display>) -> String {
+    paths.into_iter().map(|it| format!("[[build.warm_up]]\npath = '/{it}'\n")).collect()
 }
 
 fn weather(file: &str) -> String {
@@ -548,12 +566,7 @@ fn a_wsgi_app_gives_a_whole_body_or_a_failure_and_can_use_urllib() {
 fn a_warm_up_has_no_host_and_is_dropped_if_it_keeps_a_time_or_a_random_value() {
     let (cluster, _) = project("guests/probe-py/warm_up.py");
     let (fresh, refused) = (13, 3);
-    let warm_up = |path: String| format!("[[build.warm_up]]\npath = '{path}'\n");
-    append(
-        &cluster,
-        "torpor.toml",
-        &String::from_iter((0..fresh).map(|it| warm_up(format!("/keeps/{it}")))),
-    );
+    append(&cluster, "torpor.toml", &warm_ups((0..fresh).map(|it| format!("keeps/{it}"))));
     let deployed = cluster.cli(&["deploy", "--build", "app"]);
     assert!(deployed.stderr.contains("printed\nlogged\n"), "{deployed:?}");
     assert!(
@@ -567,8 +580,11 @@ fn a_warm_up_has_no_host_and_is_dropped_if_it_keeps_a_time_or_a_random_value() {
 
     for deed in 0..refused {
         let manifest = "name = 'app'\nsource = 'app.wasm'\nbuild.python = 'app:app'\n".to_owned();
-        fs::write(cluster.path("app/torpor.toml"), manifest + &warm_up(format!("/refused/{deed}")))
-            .unwrap();
+        fs::write(
+            cluster.path("app/torpor.toml"),
+            manifest + &warm_ups([format!("refused/{deed}")]),
+        )
+        .unwrap();
         let built = cluster.cli(&["deploy", "--build", "app"]);
         for part in [&format!("the warm-up GET /refused/{deed} failed"), r#"app.py", line"#] {
             assert!(built.stderr.contains(part), "{built:?}");

@@ -1,0 +1,16 @@
+# After a refused connection, Python sent an upload without its start
+
+**Found by** a tester who compared Python with CPython.
+
+**How it showed.** `requests` retried a generator's upload while its server restarted. The server confirmed an empty body. httpx did the same, also after an error of the body's own source, and its retries had no pauses.
+
+**Cause.** CPython's clients connect before they take anything from a body. The node takes the start of the body first.
+
+**Fix.** After a try that has sent nothing, a file is wound back, and what was taken from a stream comes first in its next request. That goes by the app's own object, so an app's own retry or second server gets it whole too.
+Beyond 4 MiB, which only a service that does not stream can reach, the next request raises. An error of the source is never taken for the network's.
+
+**Not chosen.** Letting the guest wait until the node has connected. `wasi:http` has no such event, and the request of a service that does not stream leaves only once it is whole.
+
+**Cost.** An upload from a stream holds its first 4 MiB until it is answered.
+
+**Test.** The cases on uploads in `each_call_acts_as_a_forked_worker_of_cpython_does`.
