@@ -63,4 +63,4 @@ On three nodes we damaged every block of a service's archive on one of them, and
 - Nothing could leave out a part of a package, although Django, sympy and a few others made a component of 102 MiB.
 - A base could hold any number of archives, and only eight could be read. Two tenants' uploads with eight short archives pushed the library's out of a public base's eight, and every later service on that base read nothing. A base now holds at most eight.
 
-**Left.** The packer runs in a sandbox that sees only the project, so a `.gitignore` above it is not read. Asking git would need git, and would withhold all of a project that lies in an ignored folder.
+Git's rules above the project [were added later](bugs/python-build-packs-private-files.md).

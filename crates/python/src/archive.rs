@@ -64,6 +64,17 @@ impl Node {
         Node::File { content, modified: None }
     }
 
+    /// `path` is within the project.
+    pub fn withheld(path: &str, is_folder: bool, reason: &str, can_be_included: bool) -> Node {
+        let remedy = match can_be_included {
+            true => format!("To include it, add the line `!/{path}` to {OWN_RULES}"),
+            false => "Copy what it stands for".into(),
+        };
+        let why =
+            format!("the build left {path} out, as {reason}. {remedy}, or `/{path}` to do without");
+        Node::Withheld { is_folder, why }
+    }
+
     pub fn strip(&mut self) {
         *self = Node::Stripped { bytes: self.content().len() };
     }

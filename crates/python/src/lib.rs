@@ -10,8 +10,11 @@ mod engine;
 #[path = "../engine/src/format.rs"]
 mod format;
 mod frameworks;
+mod git;
 mod install;
+mod local;
 mod packages;
+mod patterns;
 mod project;
 mod selection;
 

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result, bail};
@@ -15,6 +15,7 @@ use crate::engine::{Engine, evaluate};
 use crate::format::MOUNTS;
 use crate::frameworks::{FRAMEWORKS, has_plugin};
 use crate::install::{FOLDER, NATIVE, REQUIREMENTS, Resolution};
+use crate::local::{self, Originals};
 use crate::{Build, selection};
 
 const FRAMEWORK: &str = MOUNTS[0];
@@ -34,6 +35,8 @@ struct Distribution {
     name: String,
     files: Vec<String>,
     has_plugin: bool,
+    /// The folder that it was installed from.
+    source: Option<PathBuf>,
 }
 
 fn normal(name: &str) -> String {
@@ -62,9 +65,11 @@ fn recorded_path(line: &str) -> &str {
 impl Packages {
     pub fn pack(build: &Build, engine: &Engine, resolution: &Resolution) -> Result<Packages> {
         let folder = build.folder.join(FOLDER);
-        let files = read(&folder, &selection::rules_for_packages(build.folder)?)?;
+        let rules = selection::rules_for_packages(build.folder)?;
+        let files = read(&folder, &rules)?;
         let installed = distributions(&files);
-        let (framework, others) = divide(files, &installed);
+        let withheld = withhold_private(build, &files, &installed, &rules)?;
+        let (framework, others) = divide(files, withheld, &installed);
         let has_framework = framework.len() > 1;
         let digests = [&framework, &others].map(archive::digest);
         let pack = |name: &str, tree: Tree, digest: Digest| {
@@ -195,13 +200,43 @@ fn distributions(files: &BTreeMap<String, Vec<u8>>) -> Vec<Distribution> {
             name: normal(folder.split('-').next().unwrap_or(folder)),
             files: text("RECORD").lines().map(|it| recorded_path(it).to_owned()).collect(),
             has_plugin: has_plugin(&text("entry_points.txt")),
+            source: local::source_of(text("direct_url.json").as_bytes()),
         }
     };
     folders.filter(|it| it.ends_with(".dist-info") && !it.contains('/')).map(describe).collect()
 }
 
+/// What stands for each private file that a local package has brought along.
+fn withhold_private(
+    build: &Build,
+    files: &BTreeMap<String, Vec<u8>>,
+    installed: &[Distribution],
+    rules: &Gitignore,
+) -> Result<Tree> {
+    let mut withheld = Tree::new();
+    for (source, package) in installed.iter().filter_map(|it| Some((it.source.as_ref()?, it))) {
+        let mut originals = Originals::of(source, build.folder, build.output)?;
+        for (path, content) in package.files.iter().filter_map(|it| files.get_key_value(it)) {
+            let shown = format!("{FOLDER}/{path}");
+            if !content.is_empty()
+                && !path.contains(".dist-info/")
+                && !rules.matched(&shown, false).is_whitelist()
+                && let Some(reason) = originals.why_withheld(content)?
+            {
+                (build.progress)(&format!("Left out: {shown} ({reason})"));
+                withheld.insert(path.clone(), Node::withheld(&shown, false, reason, true));
+            }
+        }
+    }
+    Ok(withheld)
+}
+
 /// The framework's tree, and that of the others.
-fn divide(files: BTreeMap<String, Vec<u8>>, installed: &[Distribution]) -> (Tree, Tree) {
+fn divide(
+    files: BTreeMap<String, Vec<u8>>,
+    mut withheld: Tree,
+    installed: &[Distribution],
+) -> (Tree, Tree) {
     let [mut framework, mut others] =
         [FRAMEWORK, OTHERS].map(|it| Tree::from([(it.into(), Node::Folder)]));
     let mut shared = BTreeSet::new();
@@ -228,9 +263,10 @@ fn divide(files: BTreeMap<String, Vec<u8>>, installed: &[Distribution]) -> (Tree
             let lines = text.split_inclusive('\n').filter(|it| !is_needless(recorded_path(it)));
             content = lines.collect::<String>().into();
         }
+        let node = withheld.remove(&path).unwrap_or_else(|| Node::file(content));
         match shared.contains(&path) {
-            true => framework.insert(format!("{FRAMEWORK}/{path}"), Node::file(content)),
-            false => others.insert(format!("{OTHERS}/{path}"), Node::file(content)),
+            true => framework.insert(format!("{FRAMEWORK}/{path}"), node),
+            false => others.insert(format!("{OTHERS}/{path}"), node),
         };
     }
     (framework, others)

@@ -7,6 +7,7 @@ use anyhow::{Context, Result};
 
 use crate::archive::{Budget, Node, Tree};
 use crate::format::MOUNTS;
+use crate::git;
 use crate::install::REQUIREMENTS;
 use crate::selection::{OWN_RULES, Selection};
 
@@ -45,6 +46,9 @@ pub fn watched(folder: &Path, output: &Path) -> Vec<PathBuf> {
     files
         .chain([OWN_RULES, REQUIREMENTS, ".gitignore"].map(String::from))
         .map(|it| folder.join(it))
+        .chain(
+            git::files_above(&folder.canonicalize().unwrap_or_default()).into_iter().map(|it| it.0),
+        )
         .collect()
 }
 
@@ -144,13 +148,7 @@ impl Project {
         can_be_included: bool,
     ) -> Node {
         self.withheld.push(format!("{path} ({reason})"));
-        let remedy = match can_be_included {
-            true => format!("To include it, add the line `!/{path}` to {OWN_RULES}"),
-            false => "Copy what it stands for".into(),
-        };
-        let why =
-            format!("the build left {path} out, as {reason}. {remedy}, or `/{path}` to do without");
-        Node::Withheld { is_folder, why }
+        Node::withheld(path, is_folder, reason, can_be_included)
     }
 
     pub fn notes(&self) -> impl Iterator<Item = String> {

@@ -3,32 +3,37 @@
 //! A file that may be private is *withheld*: a call sees its name, and the log says how to include it.
 //! Only what `.torporignore` names, and what tools have made, is not there at all. Paths are relative to the project.
 
-use std::collections::BTreeMap;
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
 
 use anyhow::{Context, Result};
 use ignore::Match;
-use ignore::gitignore::{Gitignore, GitignoreBuilder};
+use ignore::gitignore::Gitignore;
 use regex::bytes::RegexSet;
 
+use crate::git::Ignored;
 use crate::install::FOLDER;
+use crate::patterns::{lines_of, rules, rules_in};
 
 pub const OWN_RULES: &str = ".torporignore";
-const OF_GIT: &str = ".gitignore";
 const OF_TOOLS: &str = ".git .hg .svn __pycache__ node_modules .DS_Store .*_cache/ .gitignore .torporignore \
     /.packages /.torpor /torpor.toml";
 const PRIVATE: &str = "*.env *.key *.p12 *.pfx *.jks *.keystore id_rsa* id_ecdsa* id_ed25519* *.tfstate* *.tfvars \
     secrets secrets.* *.secrets client_secret*.json credentials credentials.* *.credentials \
     *.db *.sqlite *.sqlite3 *.*-journal *.*-wal *.log *.log.[0-9]* *~ *.bak /*.wasm !*.py";
-const PRIVATE_CONTENTS: [(&str, &str); 3] = [
+const PRIVATE_CONTENTS: [(&str, &str); 4] = [
     ("it holds a private key", r"-----BEGIN [A-Z ]*PRIVATE KEY"),
     ("it holds a token of Torpor", r"(?-u)torpor_[\w-]*[0-9a-f]{64}"),
     (
         "it holds the password of a package's source",
-        r"(?-u)(?:index-url[ =]|-i |git\+|@) *https?://[^/\s]+@",
+        r#"(?im-u)(?:index[-_]url|find-links|-[if] |git\+|@|^url)[ ="'\[]*https?://[^/\s]+@"#,
+    ),
+    // A password that starts so is a placeholder.
+    (
+        "it holds a URL with a password",
+        r#"(?-u)\w://[^/\s:"'`]*:(?:[^/\s"'`@${<%]|%[^(s])[^/\s"'`@]*@"#,
     ),
 ];
 const SEARCHED_BYTES: u64 = 64 << 10;
@@ -40,33 +45,7 @@ pub struct Selection {
     own: Gitignore,
     of_tools: Gitignore,
     private: Gitignore,
-    /// By folder.
-    of_git: BTreeMap<PathBuf, Gitignore>,
-}
-
-fn lines_of(path: &Path) -> Result<Vec<String>> {
-    if !path.is_file() {
-        return Ok(Vec::new());
-    }
-    let bytes = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-    Ok(String::from_utf8_lossy(&bytes)
-        .trim_start_matches('\u{feff}')
-        .lines()
-        .map(String::from)
-        .collect())
-}
-
-/// A pattern that is skipped would publish its files, so any fault is an error.
-fn rules<S: AsRef<str>>(lines: impl IntoIterator<Item = S>) -> Result<Gitignore> {
-    let mut builder = GitignoreBuilder::new("");
-    for line in lines {
-        builder.add_line(None, line.as_ref())?;
-    }
-    Ok(builder.build()?)
-}
-
-fn rules_in(path: &Path) -> Result<Gitignore> {
-    rules(lines_of(path)?).with_context(|| path.display().to_string())
+    of_git: Ignored,
 }
 
 /// Only the lines that name the packages' folder, as `tests/` is meant for the project.
@@ -74,6 +53,13 @@ pub fn rules_for_packages(project: &Path) -> Result<Gitignore> {
     let names_it =
         |line: &String| line.trim_start_matches(['!', '/']).starts_with(&format!("{FOLDER}/"));
     rules(lines_of(&project.join(OWN_RULES))?.into_iter().filter(names_it)).context(OWN_RULES)
+}
+
+/// Installing a local package leaves it there, with the package's private files.
+pub fn is_copy_by_setuptools(folder: &Path) -> bool {
+    let beside = || folder.with_file_name("").read_dir().into_iter().flatten().flatten();
+    folder.ends_with("build/lib")
+        && beside().any(|it| it.file_name().to_string_lossy().starts_with("bdist."))
 }
 
 impl Selection {
@@ -86,7 +72,7 @@ impl Selection {
             own: rules_in(&root.join(OWN_RULES))?,
             of_tools: rules(OF_TOOLS.split_whitespace())?,
             private: rules(PRIVATE.split_whitespace())?,
-            of_git: BTreeMap::new(),
+            of_git: Ignored::of(&root)?,
             output,
             root,
         })
@@ -97,6 +83,7 @@ impl Selection {
             Match::None => {
                 let is_venv = is_folder && self.root.join(path).join("pyvenv.cfg").exists();
                 is_venv
+                    || is_copy_by_setuptools(&self.root.join(path))
                     || self.output.as_deref() == Some(path)
                     || self.of_tools.matched(path, is_folder).is_ignore()
             }
@@ -131,17 +118,14 @@ impl Selection {
         Ok(None)
     }
 
-    fn is_ignored_by_git(&mut self, path: &Path, is_folder: bool) -> Result<bool> {
-        for folder in path.ancestors().skip(1) {
-            if !self.of_git.contains_key(folder) {
-                self.of_git.insert(folder.into(), rules_in(&self.root.join(folder).join(OF_GIT))?);
-            }
-            match self.of_git[folder].matched(path.strip_prefix(folder)?, is_folder) {
-                Match::None => {}
-                found => return Ok(found.is_ignore()),
+    /// By the rules for the file, and for its folders below `top`.
+    pub fn why_file_is_private(&mut self, top: &Path, path: &Path) -> Result<Option<&'static str>> {
+        for above in path.ancestors().take_while(|it| *it != top) {
+            if let Some(reason) = self.why_private(above, above != path)? {
+                return Ok(Some(reason));
             }
         }
-        Ok(false)
+        self.why_content_is_private(path)
     }
 
     fn why_private(&mut self, path: &Path, is_folder: bool) -> Result<Option<&'static str>> {
@@ -153,7 +137,7 @@ impl Selection {
             None
         } else if name.starts_with('.') && name != ".well-known" {
             Some("it is hidden")
-        } else if self.is_ignored_by_git(path, is_folder)? {
+        } else if self.of_git.contains(path, is_folder)? {
             Some("git ignores it")
         } else if holds("operator.token") {
             Some("it is a cluster's folder")
@@ -177,5 +161,62 @@ impl Selection {
         let mut start = Vec::new();
         File::open(self.root.join(path))?.take(SEARCHED_BYTES).read_to_end(&mut start)?;
         Ok(PATTERNS.matches(&start).iter().next().map(|at| PRIVATE_CONTENTS[at].0))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::*;
+
+    /// Those of `files` that the project at `repository/services/shop` keeps out.
+    fn kept_out(around: &[(&str, &str)], files: &[(&'static str, &str)]) -> Vec<&'static str> {
+        let top = tempfile::tempdir().unwrap();
+        let project = top.path().join("repository/services/shop");
+        let around = around.iter().map(|(path, text)| (top.path().join(path), text));
+        for (path, text) in around.chain(files.iter().map(|(it, text)| (project.join(it), text))) {
+            fs::create_dir_all(path.parent().unwrap()).unwrap();
+            fs::write(path, text).unwrap();
+        }
+        let mut selection = Selection::new(&project, Path::new("app.wasm")).unwrap();
+        let is_out = |it: &&str| {
+            selection.why_file_is_private(Path::new(""), Path::new(it)).unwrap().is_some()
+        };
+        files.iter().map(|it| it.0).filter(is_out).collect()
+    }
+
+    #[test]
+    fn what_git_ignores_stays_out_up_to_the_repositorys_root() {
+        let files = ["a", "b", "c", "d", "e/f", "app.py"].map(|it| (it, ""));
+        let mut around = vec![
+            (".gitignore", "app.py"),
+            ("repository/.git", "gitdir: ../main/worktrees/one\n"),
+            ("main/worktrees/one/commondir", "../..\n"),
+            ("main/info/exclude", "c"),
+            ("repository/.gitignore", "\u{feff}a\r\nb\r\n/d\r\n/services/shop/e/"),
+            ("repository/services/.gitignore", "!b"),
+        ];
+        assert_eq!(kept_out(&around, &files), ["a", "c", "e/f"]);
+        around.push(("repository/services/.gitignore", "*"));
+        assert_eq!(kept_out(&around, &files), ["a", "b", "c", "e/f"]);
+    }
+
+    #[test]
+    fn a_password_in_any_url_keeps_its_file_out() {
+        let private = [
+            ("uv.toml", "index-url = \"https://ann:word@index.test/simple\""),
+            ("Pipfile", "[[source]]\nurl = 'https://token@index.test/simple'"),
+            ("Dockerfile", "ENV PIP_INDEX_URL=https://token@index.test"),
+            ("wheels.txt", "https://ann:%40word@index.test/a.whl"),
+            ("git.txt", "git+ssh://ann:word@index.test/a"),
+            ("config.yaml", "cache: redis://:word@cache.test"),
+        ];
+        let public = [
+            ("compose.yaml", "postgres://app:${WORD}@db postgres://app:%(word)s@db"),
+            ("page.html", "http://a.test:80/@ann git+ssh://git@a.test/b"),
+            ("bundle.js", r#"url="a://"+user+":"+word+"@""#),
+        ];
+        assert_eq!(kept_out(&[], &[&private[..], &public].concat()), private.map(|it| it.0));
     }
 }

@@ -1,5 +1,6 @@
 //! The examples and the templates, used as their guides say.
 
+mod local_packages;
 mod python;
 mod typescript;
 
