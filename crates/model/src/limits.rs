@@ -25,6 +25,8 @@ pub const RESTORE_BYTES_MAX: usize = 12 * CHANGE_BYTES_MAX;
 pub const CALL_DEPTH_MAX: u32 = 8;
 pub const ROUTES_MAX: usize = 32;
 pub const SCHEDULES_MAX: usize = 16;
+/// What a job's record keeps of its path.
+pub const JOB_PATH_BYTES_MAX: usize = 96;
 pub const SCHEDULE_PATH_BYTES_MAX: usize = KIB;
 pub const CREDENTIAL_HEADERS_MAX: usize = 16;
 pub const VARIABLES_MAX: usize = 256;

@@ -1,4 +1,4 @@
-//! Hides secrets in the paths of calls' records, where those leave the cluster.
+//! Hides secrets in the paths of calls' records and of jobs, where those leave the cluster.
 //!
 //! A call's entry does not know its service's secrets, and many calls reach no node that does. So whoever
 //! shows a record asks for them.
@@ -82,7 +82,18 @@ impl PathMask {
 
     /// None if it cannot tell what to hide.
     pub fn hide(&self, path: &str) -> Option<String> {
-        let is_whole = path.len() + char::MAX_LEN_UTF8 <= TEXT_BYTES_MAX;
+        self.hide_cut(path, TEXT_BYTES_MAX)
+    }
+
+    /// For any text that was cut at `bytes_max`.
+    pub fn hide_text(&self, text: &str, bytes_max: usize) -> String {
+        let is_whole = text.len() + char::MAX_LEN_UTF8 <= bytes_max;
+        self.mask.line(text, is_whole)
+    }
+
+    /// For a path that was cut at `bytes_max`.
+    pub fn hide_cut(&self, path: &str, bytes_max: usize) -> Option<String> {
+        let is_whole = path.len() + char::MAX_LEN_UTF8 <= bytes_max;
         // The cut may have split an escape.
         let end = path.rfind('%').filter(|at| !is_whole && at + 3 > path.len());
         let decoded = decode(&path[..end.unwrap_or(path.len())]);

@@ -11,6 +11,8 @@ use torpor_model::secret::telling_lines;
 const MASK: &str = "[secret]";
 /// A shorter start is more likely chance than a secret.
 const START_BYTES_MIN: usize = 4;
+/// The same for a line within a line.
+const INNER_BYTES_MIN: usize = 16;
 /// Follows a quotation that was cut short.
 const CUT: &str = "\"...";
 
@@ -26,11 +28,7 @@ struct Part {
 impl Mask {
     pub fn new(secrets: &Secrets) -> Mask {
         let lines = secrets.0.values().flat_map(|value| telling_lines(value));
-        let as_quoted = |line: &str| {
-            let quoted = format!("{line:?}").into_bytes();
-            quoted[1..quoted.len() - 1].to_vec()
-        };
-        let mut texts: Vec<_> = lines.flat_map(|line| [line.into(), as_quoted(line)]).collect();
+        let mut texts: Vec<_> = lines.flat_map(forms).map(String::into_bytes).collect();
         texts.sort_unstable();
         texts.dedup();
         let mut parts = Vec::<Part>::new();
@@ -105,6 +103,17 @@ impl Mask {
     }
 }
 
+/// A line as it is, as Rust, JSON and Python quote it, and the lines that it has once it is parsed, as a key in JSON does.
+fn forms(line: &str) -> Vec<String> {
+    let quoted = format!("{line:?}");
+    let quoted = &quoted[1..quoted.len() - 1];
+    let in_apostrophes = quoted.replace("\\\"", "\"");
+    let inner = line.split("\\n").map(|it| it.trim_end_matches("\\r"));
+    let inner = inner.filter(|it| (INNER_BYTES_MIN..line.len()).contains(&it.len()));
+    let whole = [line.into(), quoted.into(), in_apostrophes.replace('\'', "\\'"), in_apostrophes];
+    whole.into_iter().chain(inner.map(String::from)).collect()
+}
+
 impl Part {
     /// Those of `nested` that `text` begins with too.
     fn starts_of(&self, text: &[u8]) -> &[usize] {
@@ -135,6 +144,14 @@ mod tests {
             mask.quoted(&format!("{:?}... is long", &secret[..18])),
             r#""[secret]"... is long"#
         );
+    }
+
+    #[test]
+    fn a_secret_is_found_as_python_quotes_it_and_once_its_json_is_parsed() {
+        let json = mask(r#"{"key": "BEGIN\n0123456789abcdef\nEND"}"#);
+        assert_eq!(json.line(r#"'{"key": "BEGIN\\n0123456789abcdef\\nEND"}'"#, true), "'[secret]'");
+        assert_eq!(json.line("0123456789abcdef END", true), "[secret] END");
+        assert_eq!(mask(r#"a'b"c\d"#).line(r#"'a\'b"c\\d'"#, true), "'[secret]'");
     }
 
     #[test]

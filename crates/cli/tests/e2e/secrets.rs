@@ -1,5 +1,6 @@
 //! Secrets reach their guest, and nothing else.
 
+mod in_jobs;
 mod prepared;
 
 use std::fs;

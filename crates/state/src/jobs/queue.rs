@@ -13,6 +13,7 @@ use torpor_model::call::job::{
     AttemptResult, Backlog, DETAIL_BYTES_MAX, JobId, JobKey, JobRequest, JobSettings, JobState,
     JobStatus,
 };
+use torpor_model::limits::JOB_PATH_BYTES_MAX;
 use torpor_model::{GenerationRecord, ServiceId};
 
 use super::{Prospect, index};
@@ -26,7 +27,6 @@ use crate::{GroupTime, Token, catalog};
 /// No manifest can grant a store of this name.
 pub(crate) const STORE: &str = "#jobs";
 const METHOD_BYTES_MAX: usize = 16;
-const PATH_BYTES_MAX: usize = 96;
 /// A job's record and its row in a lane, apart from its path and its key.
 pub(super) const RECORD_BYTES: u64 = 2 * ROW_OVERHEAD_BYTES + 96;
 /// Its request's row, and room for the cause of a failure. So no attempt needs more room than its job was given.
@@ -164,7 +164,7 @@ impl Job {
             lane: Lane::Ready,
             place: Place::default(),
             method: cut(&request.method, METHOD_BYTES_MAX),
-            path: cut(request.target.split('?').next().unwrap_or_default(), PATH_BYTES_MAX),
+            path: cut(request.target.split('?').next().unwrap_or_default(), JOB_PATH_BYTES_MAX),
             attempts: 0,
             attempts_before: 0,
             attempts_max,

@@ -6,12 +6,13 @@ use http::request::Parts;
 use http::uri::PathAndQuery;
 use http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode};
 use serde_json::json;
+use torpor_model::call::job::DETAIL_BYTES_MAX;
 use torpor_model::call::job::{
     BODY_BYTES_MAX, JobCall, JobId, JobOp, JobReply, JobRequest, JobStatus, SendBody, Sending,
 };
 use torpor_model::call::{Call, Kind, Request, header};
 use torpor_model::key_value::{KeyValueOp, KeyValueReply};
-use torpor_model::limits::{HEADER_BYTES_MAX, KEY_MARGIN};
+use torpor_model::limits::{HEADER_BYTES_MAX, JOB_PATH_BYTES_MAX, KEY_MARGIN};
 use torpor_model::removed_headers::client_may_say;
 use torpor_model::{Invalid, Problem, Release, ServiceId};
 
@@ -19,6 +20,7 @@ use super::stores::Store;
 use super::{ControlEdge, JSON_TIME_MAX, parse, render};
 use crate::driver::ControlSeat;
 use crate::edge::{Answer, Body, headers, invalid};
+use crate::path_masks::{PathMask, UNKNOWN};
 
 /// JSON can take six bytes for one.
 const SEND_BYTES_MAX: usize = 6 * (BODY_BYTES_MAX + HEADER_BYTES_MAX);
@@ -69,14 +71,24 @@ impl ControlEdge {
             JobRoute::Retry(id) => JobOp::Retry(id),
             JobRoute::Cancel(id) => JobOp::Cancel(id),
         };
-        let (store, _) = Store::of_service(seat, service).await?;
+        let (store, _) = Store::of_service(seat, service.clone()).await?;
         let reply = match op.writes() {
             true => store.write(operation(op), headers::key(&head.headers)?).await?,
             false => store.read(operation(op)).await?,
         };
+        drop(store);
+        let mask = PathMask::read(&service, &self.inputs, self.secret_key.as_ref()).await;
         Ok(match job_reply(reply) {
-            JobReply::Page(page) => render::json(StatusCode::OK, &page),
-            JobReply::Job(status, request) => render::json(StatusCode::OK, &shown(status, request)),
+            JobReply::Page(mut page) => {
+                for status in &mut page.items {
+                    hide_secrets(status, mask.as_ref()).await;
+                }
+                render::json(StatusCode::OK, &page)
+            }
+            JobReply::Job(mut status, request) => {
+                hide_secrets(&mut status, mask.as_ref()).await;
+                render::json(StatusCode::OK, &shown(status, request))
+            }
             JobReply::Sent(_) => unreachable!("none was sent"),
         })
     }
@@ -169,6 +181,21 @@ fn header_map(named: impl IntoIterator<Item = (String, String)>) -> Result<Heade
         map.try_append(name, value).map_err(|_| invalid("\"headers\" has too many"))?;
     }
     Ok(map)
+}
+
+/// In what outlasts a job's request.
+async fn hide_secrets(status: &mut JobStatus, mask: Option<&PathMask>) {
+    let path = mask.and_then(|it| it.hide_cut(&status.path, JOB_PATH_BYTES_MAX));
+    status.path = path.unwrap_or(UNKNOWN.into());
+    if let Some(last) = status.last.as_mut().filter(|it| it.code.is_none() && !it.detail.is_empty())
+    {
+        last.detail =
+            mask.map_or(UNKNOWN.into(), |it| it.hide_text(&last.detail, DETAIL_BYTES_MAX));
+    }
+    // All tenants' control requests share this thread.
+    if mask.is_some_and(PathMask::is_costly) {
+        tokio::task::yield_now().await;
+    }
 }
 
 /// Its headers stay sealed: like secrets, they are only for its guest.
