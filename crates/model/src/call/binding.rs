@@ -30,10 +30,9 @@ pub fn bind(
 ) -> Result<Binding, Problem> {
     let Call { kind, request, .. } = call;
     let mut lot = match kind {
-        Kind::OwnFile(listing) => {
-            let has_listing =
-                |lot: &u64| release.revision(*lot).routes.iter().any(|it| it.component == *listing);
-            Some(Release::CANARY_LOT).filter(has_listing).unwrap_or(Release::STABLE_LOT)
+        Kind::OwnFile(route) => {
+            let has_route = |lot: &u64| release.revision(*lot).routes.contains(route);
+            Some(Release::CANARY_LOT).filter(has_route).unwrap_or(Release::STABLE_LOT)
         }
         Kind::Firing { cron, .. } if has_schedule(&release.stable, cron.as_bytes(), request) => {
             Release::STABLE_LOT
@@ -73,10 +72,7 @@ pub fn bind(
         None if revision.streams_on(route) => Streams::Both,
         None => Streams::Announced,
     };
-    let component = route.map(|route| match kind {
-        Kind::OwnFile(listing) => *listing,
-        _ => route.component,
-    });
+    let component = route.map(|route| route.component);
     Ok(Binding {
         lot,
         component,
@@ -87,9 +83,12 @@ pub fn bind(
 }
 
 /// The route that takes a call first.
-pub fn first_route<'a>(Call { kind, request, .. }: &Call, of: &'a Revision) -> Option<&'a Route> {
+pub fn first_route<'a>(
+    Call { kind, request, .. }: &'a Call,
+    of: &'a Revision,
+) -> Option<&'a Route> {
     match kind {
-        Kind::OwnFile(_) => of.files_for(&request.target),
+        Kind::OwnFile(route) => Some(route),
         // A WebSocket's handshake is a `GET` that no file could answer.
         Kind::Socket(_) if of.websockets => of.route(&request.target),
         _ => of.first_route(request),

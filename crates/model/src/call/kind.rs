@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::SmolStr;
 use super::job::JobId;
-use crate::Digest;
+use crate::Route;
 use crate::channel::socket_call::SocketCall;
 
 /// A guest learns of it by headers, which its holder [renders](super::Binding::present).
@@ -14,9 +14,9 @@ pub enum Kind {
     Client,
     /// From a guest of the same tenant.
     Service,
-    /// A guest's request for a file of its own service, in this listing. It never reaches a component, and gets the
-    /// files of its caller's revision whatever has been deployed since.
-    OwnFile(Digest),
+    /// A guest's request for a file of its own service, on this route. It never reaches a component, and gets the
+    /// files and rules of its caller's revision whatever has been deployed since.
+    OwnFile(#[serde(with = "with_settings")] Box<Route>),
     /// A WebSocket's handshake, or its events.
     Socket(SocketCall),
     Firing {
@@ -46,5 +46,21 @@ impl Kind {
 
     pub fn socket(&self) -> Option<SocketCall> {
         if let Kind::Socket(call) = self { Some(*call) } else { None }
+    }
+}
+
+/// A route's own encoding leaves out the settings of its files.
+mod with_settings {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    use crate::Route;
+
+    pub fn serialize<S: Serializer>(route: &Route, to: S) -> Result<S::Ok, S::Error> {
+        (route, &route.files).serialize(to)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Box<Route>, D::Error> {
+        let (route, files) = <(Route, _)>::deserialize(from)?;
+        Ok(Route { files, ..route }.into())
     }
 }

@@ -55,7 +55,7 @@ pub(super) fn prepare(
         let route = pinned.revision().files_for(&request.target);
         let route =
             route.ok_or_else(|| Code::ServiceNotFound.because("no files have this path"))?;
-        (Kind::OwnFile(route.component), parent.service.clone())
+        (Kind::OwnFile(route.clone().into()), parent.service.clone())
     } else {
         (Kind::Service, ServiceId { tenant: parent.service.tenant.clone(), service })
     };

@@ -81,7 +81,28 @@ fn a_private_job_needs_a_header_that_no_client_can_pass_on() {
     assert_eq!(submits(Kind::Service, &[ASKS, DELAY]), Ok(true));
     assert_eq!(submits(Kind::Service, &[ASKS]), Err(Code::Forbidden));
     assert_eq!(submits(Kind::Client, &[ASKS, DELAY]), Err(Code::Forbidden));
-    assert_eq!(submits(Kind::OwnFile(Digest::of(b"a")), &[ASKS]), Ok(false));
+    assert_eq!(submits(Kind::OwnFile(site("/a").into()), &[ASKS]), Ok(false));
+}
+
+fn site(fallback: &str) -> Route {
+    let files = crate::files::Files { fallback: Some(fallback.into()), ..Default::default() };
+    Route { prefix: "/".into(), component: Digest::of(b"listing"), files: Some(files.into()) }
+}
+
+#[test]
+fn a_components_own_file_has_its_callers_settings_at_any_holder() {
+    let with = |route| Revision { routes: vec![route], ..Revision::of(Digest::of(b"a")) };
+    let canary = Some(crate::Canary { percent: 1, revision: with(site("new")) });
+    let release = Release { stable: with(site("old")), canary };
+    for (fallback, lot) in [("old", Release::STABLE_LOT), ("new", 0), ("gone", Release::STABLE_LOT)]
+    {
+        let sent = postcard::to_stdvec(&Kind::OwnFile(site(fallback).into())).unwrap();
+        let service =
+            crate::ServiceId { tenant: "t".parse().unwrap(), service: "s".parse().unwrap() };
+        let call = Call::new(postcard::from_bytes(&sent).unwrap(), service, Request::default());
+        assert_eq!(bind(&call, &release, || 0).unwrap().lot, lot);
+        assert_eq!(first_route(&call, release.revision(lot)), Some(&site(fallback)));
+    }
 }
 
 #[test]

@@ -49,9 +49,14 @@ impl PinnedCall {
     /// If its route has files: its prefix and its settings.
     pub(super) fn files(&self) -> Option<(&str, &Arc<Files>)> {
         let call = &self.accepted.call;
-        let route = self.revision().files_for(&call.request.target)?;
-        let is_here = route.component == self.component || matches!(call.kind, Kind::OwnFile(_));
-        Some((&route.prefix, route.files.as_ref().filter(|_| is_here)?))
+        let route = match &call.kind {
+            Kind::OwnFile(route) => route,
+            _ => self
+                .revision()
+                .files_for(&call.request.target)
+                .filter(|it| it.component == self.component)?,
+        };
+        Some((&route.prefix, route.files.as_ref()?))
     }
 
     fn asker(&self) -> Asker {
