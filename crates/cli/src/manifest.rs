@@ -243,6 +243,11 @@ impl WrittenRoute {
         let settings =
             WrittenFiles { index, fallback, fallback_status, precompressed, headers, pages };
         ensure!(publish_hidden.is_empty() || self.files.is_some(), "publish_hidden needs `files`");
+        if let Some(name) = publish_hidden.iter().find(|it| torpor_model::files::is_of_server(it)) {
+            anyhow::bail!(
+                "{name} is never published, so take it out of publish_hidden, or rename the file"
+            );
+        }
         let has_path = publish_hidden.iter().any(|name| name.contains('/'));
         ensure!(!has_path, "publish_hidden takes names, such as \".htaccess\", and no paths");
         ensure!(self.files.as_deref() != Some(Path::new("")), "`files` names no folder");

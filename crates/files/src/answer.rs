@@ -8,7 +8,7 @@ use bytes::Bytes;
 use percent_encoding::percent_decode_str;
 use torpor_model::Problem;
 use torpor_model::call::{HeadersBuilder, Response};
-use torpor_model::files::{Asker, FileOrder, spelling, validate_path};
+use torpor_model::files::{Asker, FileOrder, is_of_server, spelling, validate_path};
 
 use crate::conditions::{Asked, accepts, evaluate};
 use crate::pages::Lookup;
@@ -173,6 +173,11 @@ impl<H: Host> Site<'_, H> {
     }
 
     pub async fn find(&mut self, path: String) -> Result<Option<Found>, Lacking> {
+        let top = path.split('/').next().unwrap_or_default();
+        let original = CODINGS.iter().find_map(|(_, ending)| top.strip_suffix(ending));
+        if is_of_server(original.unwrap_or(top)) {
+            return Ok(None);
+        }
         Ok(self.look_up(&path, 0).await?.map(|entry| Found { path, entry }))
     }
 

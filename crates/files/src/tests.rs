@@ -174,6 +174,14 @@ fn a_path_finds_its_file_or_its_index_and_nothing_outside() {
 }
 
 #[test]
+fn a_servers_files_are_withheld_even_if_the_listing_has_them() {
+    let paths =
+        ["_worker.js/index.js", "_Worker.js.map", "_headers", "_redirects.gz", "a/_worker.js"];
+    let mut site = Site::named(&paths, Files::default());
+    assert_eq!(paths.map(|it| site.get(&format!("/{it}"), &[]).status), [404, 404, 404, 404, 200]);
+}
+
+#[test]
 fn no_spelling_gets_past_another_routes_prefix() {
     let mut site = Site::named(&["b/x", "bx", "ü/x"], Files::default());
     site.order.other_prefixes = ["/", "/site/b/", "/site/%C3%BC"].map(String::from).into();

@@ -90,6 +90,13 @@ pub struct FileOrder {
     pub request: Request,
 }
 
+/// Whether a name at the top of a folder is one under which frameworks put their server's code and settings.
+/// No deploy publishes those, and no node serves them from an earlier release's listing.
+pub fn is_of_server(name: &str) -> bool {
+    let names = ["_worker.js", "_worker.js.map", "_headers", "_redirects"];
+    names.iter().any(|it| name.eq_ignore_ascii_case(it))
+}
+
 /// Who wants a file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Asker {

@@ -31,7 +31,15 @@ impl Client {
     }
 
     pub async fn listing(&self, id: &ServiceId, digest: Digest) -> anyhow::Result<Bytes> {
-        let ask = Ask::new(Method::GET, format!("{}/listings/{digest}", service_path(id)));
+        self.download(format!("{}/listings/{digest}", service_path(id))).await
+    }
+
+    pub async fn component(&self, id: &ServiceId, digest: Digest) -> anyhow::Result<Bytes> {
+        self.download(format!("{}/components/{digest}", service_path(id))).await
+    }
+
+    async fn download(&self, path: String) -> anyhow::Result<Bytes> {
+        let ask = Ask::new(Method::GET, path);
         Ok(self.send(Ask { wait: UPLOAD_TIMEOUT, ..ask }).await?.into_body())
     }
 

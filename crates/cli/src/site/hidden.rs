@@ -6,14 +6,13 @@ use std::path::Path;
 use anyhow::{Context, ensure};
 use ignore::gitignore::{Gitignore, GitignoreBuilder};
 use torpor_model::Size;
+use torpor_model::files::is_of_server;
 
 use crate::input::MANIFEST_NAME;
 
 const WELL_KNOWN: &str = ".well-known";
 const IGNORE_FILE: &str = ".assetsignore";
 const IGNORE_FILE_BYTES_MAX: u64 = 1 << 20;
-/// Frameworks put their server's code and settings under these names, beside the public files.
-const SERVER_FILES: [&str; 4] = ["_worker.js", "_worker.js.map", "_headers", "_redirects"];
 
 pub(super) struct Hidden<'a> {
     /// These names are not hidden by default. The folder's patterns still apply to them.
@@ -34,11 +33,10 @@ impl<'a> Hidden<'a> {
     /// `path` is relative to the folder. As in Git, no pattern brings back what lies in a hidden folder.
     pub fn contains(&self, path: &Path, is_dir: bool) -> bool {
         let is_private = path.iter().enumerate().any(|(depth, name)| {
-            let is_servers =
-                depth == 0 && SERVER_FILES.iter().any(|it| name.eq_ignore_ascii_case(it));
             let is_dotted = name.as_encoded_bytes().starts_with(b".") && name != WELL_KNOWN;
-            (is_servers || is_dotted || name == MANIFEST_NAME)
-                && !self.exceptions.iter().any(|it| name == &**it)
+            depth == 0 && name.to_str().is_some_and(is_of_server)
+                || (is_dotted || name == MANIFEST_NAME)
+                    && !self.exceptions.iter().any(|it| name == &**it)
         });
         let mut upwards = path.ancestors().filter(|it| !it.as_os_str().is_empty());
         is_private || upwards.any(|it| self.patterns.matched(it, is_dir || it != path).is_ignore())

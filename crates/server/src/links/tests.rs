@@ -315,6 +315,17 @@ async fn an_overflow_is_reported_at_both_ends() {
 }
 
 #[tokio::test]
+async fn an_envelope_that_is_too_large_is_a_gap_and_the_link_goes_on() {
+    let dir = issue(&charter_of(2));
+    let (dialer, mut answerer) = pair(dir.path()).await;
+    for (sequence, bytes) in [(1, torpor_core::wire::ENVELOPE_BYTES_MAX), (2, 0)] {
+        assert!(dialer.send(ANSWERER, Lane::Bodies, envelope(sequence, bytes)));
+    }
+    let heard = [answerer.next(DIALER).await, answerer.next(DIALER).await];
+    assert!(heard.contains(&None) && heard.contains(&Some(2)), "{heard:?}");
+}
+
+#[tokio::test]
 async fn a_burst_of_calls_fills_a_link_long_before_it_would_break() {
     let dir = issue(&charter_of(2));
     let (dialer, mut answerer) = pair(dir.path()).await;

@@ -4,6 +4,7 @@ pub mod backup;
 mod balancer;
 mod init;
 mod member;
+mod outdated;
 mod reader_token;
 mod recover;
 pub mod restore;

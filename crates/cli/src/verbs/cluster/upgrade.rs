@@ -25,7 +25,7 @@ pub struct Arguments {
     /// Switch back to the installed program, if that has the same format of the store
     #[arg(long)]
     back: bool,
-    /// Only have the nodes check the program and compile their code for it
+    /// Only have the nodes check the program and compile their code for it, and list the services that need a new build
     #[arg(long)]
     prepare: bool,
     /// Keep the running release, and drop any switch that is only prepared
@@ -65,6 +65,13 @@ pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()
     });
     let refusal = |error| Exit::Refused.because(format_args!("no node has switched: {error:#}"));
     let ((running, next), absent) = checked.await.map_err(refusal)?;
+    if arguments.prepare {
+        output::waiting(
+            || "looking for services that need a new build".into(),
+            super::outdated::report(&client),
+        )
+        .await?;
+    }
     if next == running {
         return report(next, format!("The cluster runs {next} already."));
     }

@@ -148,9 +148,11 @@ fn a_frameworks_output_is_published_without_its_server() {
     paths.iter().for_each(|path| write(&cluster, &path[1..], "# text"));
     write(&cluster, ".assetsignore", "\u{feff}_routes.json\r\n");
     manifest(&cluster, "publish_hidden = ['_redirects']");
+    cluster.cli(&["check"]).fails(1, "_redirects is never published");
+    manifest(&cluster, "");
     cluster.change(&["deploy"]);
     let status = |path| cluster.call(0, "site", path).send().status;
-    assert_eq!(paths.map(status), [200, 200, 404, 404, 404]);
+    assert_eq!(paths.map(status), [200, 404, 404, 404, 404]);
 }
 
 #[test]

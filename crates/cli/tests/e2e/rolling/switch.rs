@@ -481,6 +481,23 @@ fn a_node_whose_program_was_replaced_finds_the_next_one_beside_it() {
 }
 
 #[test]
+#[ignore = "needs `guests/build.sh large`"]
+fn preparing_names_the_services_whose_top_level_code_has_missed_their_settings() {
+    let cluster = Cluster::start(1);
+    install_next(&cluster);
+    cluster.deploy_hello("compiled");
+    for (service, rest) in [("unset", ""), ("set", "variables.key = 'private'")] {
+        cluster.deploy(service, "guests/target/large/plain.wasm", rest);
+    }
+    let prepared = cluster.cli(&["cluster", "upgrade", "--prepare"]);
+    let warnings = Vec::from_iter(prepared.stderr.lines().filter(|it| it.starts_with("warning")));
+    assert!(
+        matches!(warnings[..], [it] if it.contains("default/set has run with no")),
+        "{prepared:?}"
+    );
+}
+
+#[test]
 fn a_late_repeat_of_a_step_changes_nothing() {
     let cluster = Cluster::start(1);
     let [_, next] = install_next(&cluster);
