@@ -44,6 +44,7 @@ pub(crate) enum Signal {
     Loopback(Message),
     /// A keyed call has its generation, and needs a claim.
     Claim(Box<PinnedCall>),
+    AskOtherPlace(Box<PinnedCall>, Box<torpor_model::fingerprint::KeyedRequest>),
     /// A tentative run is about to have an effect.
     WantClaim(CallId, u64),
     /// A write waits for a quota grant that counts this node's claims.

@@ -225,7 +225,7 @@ impl Reply {
     /// A problem that no ledger has recorded, which for a call with a key decides nothing.
     pub fn unrecorded(problem: Problem, keyed: bool) -> Reply {
         let problem = match problem.code.kind() {
-            OutcomeKind::Failure if keyed => Code::OutcomeUnavailable.because(problem.detail),
+            OutcomeKind::Failure if keyed => problem.recast(Code::OutcomeUnavailable),
             _ => problem,
         };
         let ledger_status = if keyed { LedgerStatus::Undecided } else { LedgerStatus::Unkeyed };

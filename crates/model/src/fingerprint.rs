@@ -168,6 +168,11 @@ impl KeyedRequest {
         named.iter().cloned().chain(others.into_iter().map(String::from)).collect()
     }
 
+    /// Whether the request that left `first` had its method, path and body.
+    pub fn resembles(&self, first: &Fingerprint) -> bool {
+        self.request == first.request
+    }
+
     /// Whether this may wait for, and be given, the `outcome` of the request that left `first`.
     pub fn check(
         &self,

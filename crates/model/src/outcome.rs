@@ -70,6 +70,30 @@ pub struct Problem {
     pub executed: Executed,
 }
 
+/// A problem that comes of another must keep its doubt, so it is made by one of these and not by [`Code::because`].
+impl Problem {
+    /// The same event under another code. It says `executed: no` only if this one does.
+    pub fn recast(self, code: Code) -> Problem {
+        let executed = match code.executed() {
+            Executed::No => self.executed,
+            of_code => of_code,
+        };
+        Problem { code, executed, ..self }
+    }
+
+    pub fn reworded(self, detail: impl fmt::Display) -> Problem {
+        Problem { detail: detail.to_string(), ..self }
+    }
+
+    /// For a reader who is given only the code, which must then not deny what may have happened.
+    pub fn with_doubt_in_code(self) -> Problem {
+        match (self.executed, self.code.executed()) {
+            (Executed::Maybe, Executed::No) => self.recast(Code::OutcomeUnavailable),
+            _ => self,
+        }
+    }
+}
+
 macro_rules! codes {
     ($($variant:ident $text:literal $status:literal $kind:ident $executed:ident,)*) => {
         /// Stored by position in recorded outcomes: add new codes at the end.
@@ -143,5 +167,21 @@ impl Code {
 impl fmt::Display for Code {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.pad(self.as_str())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_conversion_turns_a_doubt_into_a_denial() {
+        let certain = Code::ShardUnavailable.because("why");
+        let doubtful = Problem { executed: Executed::Maybe, ..certain.clone() };
+        assert_eq!(certain.clone().recast(Code::RouteUnavailable).executed, Executed::No);
+        assert_eq!(certain.clone().with_doubt_in_code(), certain);
+        assert_eq!(doubtful.clone().recast(Code::RouteUnavailable).executed, Executed::Maybe);
+        assert_eq!(doubtful.clone().reworded("because").executed, Executed::Maybe);
+        assert_eq!(doubtful.with_doubt_in_code(), Code::OutcomeUnavailable.because("why"));
     }
 }

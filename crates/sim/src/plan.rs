@@ -50,6 +50,7 @@ scenarios! {
     Stores          "stores"            3 "A service's owner and its guests use the same keys, through failovers, a purge and a move",
     ServiceRestore  "service-restore"   3 "Two operators restore one service at once, beside its owner's deploys and writes",
     Jobs            "jobs"              3 "Jobs wait through an election and a suspension, pass a backlog, lose their leader, and run while shards move",
+    DisputedSends   "disputed-sends"    2 "Delayed jobs are in the log at an election, after which the two wall clocks disagree",
     ThawedChange    "thawed-change"     3 "A node thaws with writes that were since made elsewhere, and whose receipts have gone",
     WakeStorm       "wake-storm"        1 "Every node restarts, and then all services are called within a second",
     CatalogGrowth   "catalog-growth"    1 "Dormant services are added, and an idle cluster does no more work",

@@ -51,7 +51,8 @@ fn likeliest(bug: Bug) -> (Scenario, Option<u16>) {
         Bug::ListingWithoutParts | Bug::UnheldParts => Scenario::Sites,
         Bug::ShortOwnersReceipt | Bug::WriteWithoutReceipt => Scenario::Stores,
         Bug::RetryLiveAttempts | Bug::ResumptionForgetsJobs | Bug::TickWithoutJob => Scenario::Jobs,
-        Bug::AttemptWithoutClaim => Scenario::Jobs,
+        Bug::AttemptWithoutClaim | Bug::AttemptOnAnySide => Scenario::Jobs,
+        Bug::DoubtBecomesDenial => Scenario::DisputedSends,
         Bug::DeployEndsRestore | Bug::AnyRestoreFinishes => Scenario::ServiceRestore,
         Bug::FillAfterFinish | Bug::UndoneWritesReplay => Scenario::ServiceRestore,
         Bug::EndlessChange => Scenario::ThawedChange,
@@ -121,6 +122,7 @@ fn likeliest(bug: Bug) -> (Scenario, Option<u16>) {
         Scenario::ForgottenAck
         | Scenario::Channels
         | Scenario::ExpiredClaim
+        | Scenario::DisputedSends
         | Scenario::RecoveredTenants
         | Scenario::RecoveredOutcomes
         | Scenario::LeaderInMinority

@@ -351,12 +351,14 @@ fn describe_schedule(command: &ScheduleCommand) -> Description<'_> {
     let service = match command {
         // Others than the leader record one firing at a time.
         ScheduleCommand::Record(ended) => ended.first().map(|it| &it.service),
+        ScheduleCommand::Record7(ended) => ended.first().map(|it| &it.service),
         ScheduleCommand::GiveBack { service, .. } => Some(service),
         ScheduleCommand::Recover
         | ScheduleCommand::Claim { .. }
         | ScheduleCommand::Rewind0_4 { .. }
         | ScheduleCommand::ClaimExcept { .. }
         | ScheduleCommand::Expire { .. }
+        | ScheduleCommand::Expire7 { .. }
         | ScheduleCommand::Resume5 { .. }
         | ScheduleCommand::ClaimDue5 { .. }
         | ScheduleCommand::GiveBackAll(_)

@@ -317,6 +317,10 @@ bugs! {
     ResumptionForgetsJobs,
     /// A tick that fails is not tried again, although its schedule has attempts.
     TickWithoutJob,
+    /// A canary takes its share of attempts, whether or not it takes jobs.
+    AttemptOnAnySide,
+    /// A write that a leader has refused with a doubt is reported as not made.
+    DoubtBecomesDenial,
     /// A read shows a key until that is removed.
     ReadIgnoresExpiry,
     /// A service's keys expire without its leader's knowledge.

@@ -13,6 +13,7 @@ use http_body::Body as _;
 use http_body_util::BodyExt;
 use torpor_http::reply::has_no_body;
 use torpor_http::{headers, trailers};
+use torpor_model::call::job::DETAIL_BYTES_MAX;
 use torpor_model::call::{Headers, Request, Response};
 use torpor_model::limits::{HEADER_BYTES_MAX, HEADERS_MAX};
 use torpor_model::stream::Streams;
@@ -35,6 +36,8 @@ pub(super) struct Collector {
     pub link: Arc<HostLink>,
     pub body_bytes_max: usize,
     pub head_only: bool,
+    /// No client waits for the body, so all but its start is dropped as it comes.
+    pub is_unread: bool,
     /// None if the response must be whole.
     pub outflow: Option<Arc<Outflow>>,
 }
@@ -134,7 +137,7 @@ impl Collecting {
     }
 
     pub fn push(&mut self, data: &[u8]) -> Result<(), Problem> {
-        let Collector { link, body_bytes_max, outflow, .. } = &self.collector;
+        let Collector { link, body_bytes_max, is_unread, outflow, .. } = &self.collector;
         self.written_bytes += data.len() as u64;
         if !self.collector.sends_body(self.status) {
             return Ok(());
@@ -143,6 +146,8 @@ impl Collecting {
             let passed = self.declared.filter(|declared| self.written_bytes > *declared);
             return passed.map_or_else(|| outflow.stream.write(data), |it| Err(wrong_length(it)));
         }
+        let wanted = if *is_unread { DETAIL_BYTES_MAX - self.body.len() } else { data.len() };
+        let data = &data[..data.len().min(wanted)];
         if self.body.len() + data.len() > *body_bytes_max {
             let limit = Size(*body_bytes_max as u64);
             let detail = format!("the guest's body is over the limit of {limit}");

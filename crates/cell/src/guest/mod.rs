@@ -41,7 +41,7 @@ use std::time::Duration;
 
 use rand::rngs::StdRng;
 use torpor_model::activation::{Activation, Ending};
-use torpor_model::call::Response;
+use torpor_model::call::{Response, job};
 use torpor_model::{Code, Digest, Instant, Problem};
 use wasmtime::Store;
 use wasmtime_wasi::I32Exit;
@@ -135,7 +135,8 @@ async fn run_instance(
     activation: Activation,
     delivery: &mut Delivery<impl Fn(Response, bool)>,
 ) -> Ending {
-    let Activation { lease, limits, response_bytes_max, request, .. } = activation;
+    let Activation { lease, kind, limits, response_bytes_max, request, .. } = activation;
+    let needs_whole_run = job::needs_whole_run(&kind, &request);
     let holding = &link.0.holding;
     // The host's count for the guest never had these bytes, so it must not see them freed.
     let _request_body = request.body.clone();
@@ -145,6 +146,7 @@ async fn run_instance(
         link: link.0.clone(),
         body_bytes_max: response_bytes_max,
         head_only,
+        is_unread: kind.is_background(),
         outflow: delivery.outflow.clone(),
     };
     let limiter = Limiter(holding.clone());
@@ -201,7 +203,16 @@ async fn run_instance(
     };
     match ended {
         Ok(()) => link.0.remark_on_unanswered(),
-        Err(problem) => link.0.remark(format_args!("stopped after its response: {problem}")),
+        // Its node tells of that, and knows the status.
+        Err(problem) if needs_whole_run && has_responded => return Ending::Failed(problem),
+        Err(problem) => {
+            link.0.remark(format_args!("stopped after its response: {problem}"));
+            if needs_whole_run
+                && matches!(&ending, Ending::Answered(it) if job::is_success(it.status))
+            {
+                return Ending::Failed(problem);
+            }
+        }
     }
     ending
 }

@@ -1,5 +1,7 @@
 //! Jobs: who may send one, what becomes of it, and that none is lost with a node.
 
+mod verdicts;
+
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Read, Write};

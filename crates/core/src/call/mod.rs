@@ -25,9 +25,7 @@ use torpor_fair::{HURRIED_WAIT, longest_wait};
 use torpor_model::call::{Call, LedgerStatus, Reply, never_started};
 use torpor_model::limits::{BODY_BYTES_MAX, TIMEOUT_MAX};
 use torpor_model::overload::Overload;
-use torpor_model::{
-    Code, Digest, Executed, Instant, Name, Outcome, OutcomeKind, Problem, Revision,
-};
+use torpor_model::{Code, Digest, Instant, Name, Outcome, OutcomeKind, Problem, Revision};
 use torpor_state::map::{Hash, NodeId};
 use torpor_state::{Incarnation, Route, WriteClaim, Written, Wrote};
 
@@ -51,7 +49,7 @@ pub(crate) use self::results::{UncheckedResults, retry_result, withhold_overdue_
 pub(crate) use self::stream::StreamMessage;
 use crate::config::{LEASE, max_elapsed, min_elapsed};
 use crate::event::RequestId;
-use crate::io::Io;
+use crate::io::{Io, Signal};
 use crate::shard::lease::LeaseRun;
 use crate::shares::OfTenant;
 use crate::tenancy::meter::Payer;
@@ -127,7 +125,9 @@ impl Deadline {
     /// A refusal promises that there was time to try elsewhere. A recorded one may not become
     /// another outcome, so it is left for the next request with its key.
     fn withhold_late_refusal(self, reply: &mut Reply, now: Instant) {
-        if reply.kind() == OutcomeKind::Refusal && now >= self.at() {
+        if let (OutcomeKind::Refusal, Outcome::Problem(refusal)) = (reply.kind(), &reply.outcome)
+            && now >= self.at()
+        {
             let problem = match reply.ledger_status {
                 LedgerStatus::Unkeyed => never_started(),
                 _ => {
@@ -135,7 +135,7 @@ impl Deadline {
                     Code::OutcomeUnavailable.because("the key's outcome came after the deadline")
                 }
             };
-            reply.outcome = Outcome::Problem(Problem { executed: Executed::No, ..problem });
+            reply.outcome = Outcome::Problem(Problem { executed: refusal.executed, ..problem });
             // No second clock has borne out a refusal's route.
             (reply.generation, reply.side) = (None, None);
         }
@@ -224,6 +224,10 @@ impl PinnedCall {
 
     fn is_keyed(&self) -> bool {
         self.accepted.call.key.is_some()
+    }
+
+    fn next_stage(self: Box<Self>) -> Signal {
+        if self.is_keyed() { Signal::Claim(self) } else { Signal::Admit(self) }
     }
 
     fn wrote(&self) -> Option<Wrote> {

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use torpor_model::call::job::{AttemptResult, JobId};
+use torpor_model::call::job::{AttemptResult, JobId, is_message};
 use torpor_model::call::requests::Origin;
 use torpor_model::call::{Call, CallIds, Kind};
 use torpor_model::secret::SecretKey;
@@ -37,6 +37,7 @@ struct Attempt {
     service: ServiceId,
     id: JobId,
     claim: Token,
+    is_message: bool,
     /// None once that has ended.
     term: Option<Term>,
 }
@@ -74,8 +75,9 @@ impl Attempts {
             RequestId::of_call(Origin::Job, claim.number),
             CallIds::new(Hash(claim.incarnation.0).mix(claim.number)),
         );
-        self.calling.insert(call, Attempt { service: service.clone(), id, claim, term });
-        // The holder knows the timeout of the generation which runs.
+        let is_message = is_message(&request);
+        self.calling
+            .insert(call, Attempt { service: service.clone(), id, claim, is_message, term });
         let kind = Kind::Attempt { job: id, number: attempt };
         Ok((call, Call { ids, ..Call::new(kind, service, request) }))
     }
@@ -86,11 +88,11 @@ impl Attempts {
     }
 
     pub fn finish(&mut self, call: RequestId, reply: FencedReply, now: MachineTime) -> Finished {
-        let Attempt { service, id, claim, term } =
+        let Attempt { service, id, claim, is_message, term } =
             self.calling.swap_remove(&call).expect("the entry replies once");
         self.outlived -= usize::from(term.is_none());
         let (may_still_act, reply) = (reply.is_confirmed, reply.release(now));
-        let verdict = verdict(&reply, may_still_act);
+        let verdict = verdict(&reply, is_message, may_still_act);
         let has_started = !matches!(verdict, Verdict::Refused | Verdict::Blocked(_));
         let waited = has_started.then_some(reply.timing.queue);
         Finished { service, term, ended: Ended { id, claim, verdict }, waited }

@@ -1,7 +1,7 @@
 //! Whose jobs a shard's leader claims next, for one term.
 //!
 //! It knows a service only while that has jobs which are due or running, or a timer that is near. All others lie in
-//! the index, at `unread` or after it. What it reads there is only a hint: each visit shows the truth.
+//! the index. What it reads there is only a hint: each visit shows the truth.
 //!
 //! One entry is on its way at a time. Tenants take turns in it, and the one with the fewest attempts goes first.
 
@@ -15,14 +15,13 @@ use torpor_state::jobs::{
     Abandoned, Claimed, Ended, IndexPage, IndexPlace, JobsCommand, Outlook, Tokens, Visit,
 };
 
+use super::index::Index;
 use super::service::{Service, Stage};
 use super::window::Window;
 use crate::config::{LEASE, TICK};
 
 /// A timer that is no further off than this is kept in memory.
 const NEAR_MS: u64 = 1000;
-/// Beyond this, services wait in the index. That is read only while half of the room is free.
-const SERVICES_MAX: usize = 65_536;
 const PAGE_SERVICES: usize = 1024;
 /// Of one entry.
 const VISITS_MAX: usize = 256;
@@ -42,10 +41,7 @@ pub(crate) struct Dispatcher {
     window: Window,
     /// The entry on its way, and when to propose it again if it was dropped.
     proposed: Option<(JobsCommand, Instant)>,
-    /// None if the index has no service beyond those in memory.
-    unread: Option<IndexPlace>,
-    /// While a page is being read: the time up to which it goes.
-    reading_until_ms: Option<u64>,
+    index: Index,
     /// A reading of the replicas' wall clocks, and when it was taken.
     clock: Option<(Duration, Instant)>,
     /// Each claim of this term has this token or a later one.
@@ -70,7 +66,7 @@ pub(crate) struct Remains {
 impl Dispatcher {
     /// Whether it needs the time.
     pub fn has_services(&self) -> bool {
-        self.unread.is_some() || !self.services.is_empty()
+        self.index.has_unknown() || !self.services.is_empty()
     }
 
     /// Whether an attempt or its result would be lost with this node.
@@ -117,44 +113,43 @@ impl Dispatcher {
 
     /// Suspended tenants' services were forgotten, and one of those tenants may have been resumed.
     pub fn read_index_again(&mut self) {
-        self.note_unread(IndexPlace::default());
-    }
-
-    fn note_unread(&mut self, place: IndexPlace) {
-        self.unread = self.unread.take().into_iter().chain([place]).min();
+        self.index.note_unread(IndexPlace::default());
     }
 
     /// The page of the index to read now, if any: from where, up to which time, and how many services.
     pub fn next_page(&mut self, now: Instant) -> Option<(IndexPlace, u64, usize)> {
-        let (now_ms, has_room) = (self.now_ms(now), self.services.len() < SERVICES_MAX / 2);
-        let may_read = self.reading_until_ms.is_none() && self.clock.is_some() && has_room;
-        let from = self.unread.take_if(|it| may_read && it.unix_ms <= now_ms + NEAR_MS / 2)?;
-        self.reading_until_ms = Some(now_ms + NEAR_MS);
+        let now_ms = self.clock.map(|_| self.now_ms(now))?;
+        let from = self.index.begin_read(now_ms + NEAR_MS / 2, now_ms + NEAR_MS)?;
         Some((from, now_ms + NEAR_MS, PAGE_SERVICES))
     }
 
-    pub fn page(&mut self, IndexPage { services, next }: IndexPage, now: Instant) {
-        next.into_iter().for_each(|next| self.note_unread(next));
-        for (unix_ms, id) in services {
+    pub fn page(&mut self, page: IndexPage, now: Instant) {
+        for (unix_ms, id, place) in self.index.rows(page) {
+            let Some(service) = self.service(&id, place) else { continue };
             // One that is known may have been forgotten as suspended by a visit that is on its way.
-            let timer_ms = &mut self.services.entry(id.clone()).or_default().prospect.timer_ms;
+            let timer_ms = &mut service.prospect.timer_ms;
             *timer_ms = Some(timer_ms.map_or(unix_ms, |it| it.min(unix_ms)));
             self.review(&id, now);
         }
-        self.reading_until_ms = None;
+        self.index.end_read();
     }
 
     /// Takes what an entry other than its own has changed.
     pub fn learn(&mut self, outlook: Outlook, now: Instant) {
-        outlook.first_indexed_ms.into_iter().for_each(|it| self.note_unread(IndexPlace::at(it)));
+        let first = outlook.first_indexed_ms.map(IndexPlace::at);
+        first.into_iter().for_each(|it| self.index.note_unread(it));
         for (id, prospect) in outlook.prospects {
-            if self.services.len() < SERVICES_MAX || self.services.contains_key(&id) {
-                self.services.entry(id.clone()).or_default().prospect = prospect;
+            if let Some(service) = self.service(&id, IndexPlace::default()) {
+                service.prospect = prospect;
                 self.review(&id, now);
-            } else {
-                self.read_index_again();
             }
         }
+    }
+
+    /// None if it must wait in the index, where it lies at `place` or after it.
+    fn service(&mut self, id: &ServiceId, place: IndexPlace) -> Option<&mut Service> {
+        let has_room = self.services.contains_key(id) || self.index.admit(id, place);
+        has_room.then(|| self.services.entry(id.clone()).or_default())
     }
 
     /// Puts a service in line, lets it rest, or forgets it.
@@ -175,11 +170,12 @@ impl Dispatcher {
             return;
         }
         let (prospect, near_ms) =
-            (&service.prospect, self.reading_until_ms.max(Some(now_ms + NEAR_MS)));
+            (&service.prospect, self.index.reading_until_ms().max(Some(now_ms + NEAR_MS)));
         let is_near = prospect.timer_ms.is_some_and(|it| Some(it) <= near_ms);
         if prospect.due + prospect.running + service.own == 0 && !is_near {
             let timer_ms = self.services.remove(id).and_then(|it| it.prospect.timer_ms);
-            return timer_ms.into_iter().for_each(|it| self.note_unread(IndexPlace::at(it)));
+            self.index.forget(id);
+            return timer_ms.into_iter().for_each(|it| self.index.note_unread(IndexPlace::at(it)));
         }
         // The clocks may be set meanwhile, so a far timer is looked at again.
         let timer =
@@ -321,3 +317,6 @@ impl Dispatcher {
         Remains { leads_until: self.leads_until, visits: visits.into_values().collect() }
     }
 }
+
+#[cfg(test)]
+mod tests;

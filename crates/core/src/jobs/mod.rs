@@ -10,9 +10,11 @@
 
 mod attempts;
 mod dispatcher;
+mod index;
 mod service;
 mod verdict;
 mod window;
 
 pub(crate) use self::attempts::{Attempts, Finished, Term};
 pub(crate) use self::dispatcher::{Dispatcher, Remains, Start};
+pub(crate) use self::verdict::verdict;

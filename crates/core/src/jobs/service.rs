@@ -73,15 +73,20 @@ impl Service {
 
     pub fn count(&mut self, verdict: &Verdict, now: Instant) {
         self.ended += 1;
-        if !matches!(verdict, Verdict::Refused | Verdict::Blocked(_)) {
+        match verdict {
+            Verdict::Refused => {
+                self.batch = (self.batch - 1).max(1);
+                if now >= self.paused_until {
+                    self.pause = (self.pause * 2).clamp(PAUSE_FIRST, PAUSE_MAX);
+                    self.paused_until = now + self.pause;
+                }
+            }
+            // That job has a pause of its own, and tells nothing of the others.
+            Verdict::Blocked(_) => self.batch = BATCH_MAX.min(self.batch + 1),
             // Its cell is free now.
-            (self.pause, self.paused_until) = (Duration::ZERO, now);
-            self.batch = BATCH_MAX.min(self.batch + 1);
-        } else {
-            self.batch = (self.batch - 1).max(1);
-            if now >= self.paused_until {
-                self.pause = (self.pause * 2).clamp(PAUSE_FIRST, PAUSE_MAX);
-                self.paused_until = now + self.pause;
+            Verdict::Done(_) | Verdict::Failed { .. } | Verdict::Rejected { .. } => {
+                (self.pause, self.paused_until) = (Duration::ZERO, now);
+                self.batch = BATCH_MAX.min(self.batch + 1);
             }
         }
     }

@@ -70,10 +70,11 @@ impl Io {
             return problem;
         }
         let names = awaited.iter().map(Name::as_str).collect::<Vec<_>>().join(", ");
-        problem.code.because(format_args!(
+        let detail = format!(
             "{}; the shard waits for {names} to show that no disk was put back in time",
             problem.detail
-        ))
+        );
+        problem.reworded(detail)
     }
 }
 

@@ -35,6 +35,9 @@ impl Node {
             match signal {
                 Signal::Loopback(message) => self.receive(self.io.config.node, message),
                 Signal::Claim(pinned) => self.keyed.take(pinned, leases, io),
+                Signal::AskOtherPlace(pinned, request) => {
+                    self.keyed.ask_other_place(pinned, *request, io)
+                }
                 Signal::WantClaim(id, bytes) => self.keyed.want_claim(id, bytes, leases, io),
                 Signal::TellClaims => self.keyed.tick(io),
                 Signal::Confirm(id, begun) => {

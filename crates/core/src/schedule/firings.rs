@@ -162,7 +162,7 @@ impl Firings {
             home(Hash::of_service(&tick.due.service), tick.attempts as usize, &holders)
         else {
             let problem = Code::RouteUnavailable.because("no replica took calls just then");
-            return self.conclude(id, tick, Reply::unrecorded(problem, false), io);
+            return self.conclude(id, tick, (Reply::unrecorded(problem, false), false), io);
         };
         let call = tick.call(CallIds::new(io.draw_for(id)));
         let client = Client::new(id, &call, io.now, claimed_until);
@@ -257,12 +257,19 @@ impl Firings {
 
     pub fn replied(&mut self, id: RequestId, reply: FencedReply, io: &mut Io) {
         let mut tick = self.calling.remove(&id).expect("it is calling");
+        let may_still_act = reply.is_confirmed;
         let reply =
             tick.success.take().map_or_else(|| reply.release(io.on_machine(io.now)), |it| *it);
-        self.conclude(id, tick, reply, io);
+        self.conclude(id, tick, (reply, may_still_act), io);
     }
 
-    fn conclude(&mut self, id: RequestId, mut tick: Box<Tick>, reply: Reply, io: &mut Io) {
+    fn conclude(
+        &mut self,
+        id: RequestId,
+        mut tick: Box<Tick>,
+        (reply, may_still_act): (Reply, bool),
+        io: &mut Io,
+    ) {
         let refusal = match &reply.outcome {
             Outcome::Problem(it) if it.executed == Executed::No => Some(it.code),
             _ => None,
@@ -274,7 +281,7 @@ impl Firings {
             Some(_) => self.window.refused(),
             None => self.window.ran(id, (io.now - tick.called_at).saturating_sub(reply.timing.run)),
         }
-        tick.attempted(reply, io.now);
+        tick.attempted(reply, may_still_act, io.now);
         let is_dropped = io.planted(Bug::DropRefusedTick) && tick.attempts > 2;
         if refusal.is_none() || io.now > tick.expires_at || is_dropped {
             return self.ended.push_back(tick.end());

@@ -2,17 +2,19 @@
 
 use std::time::Duration;
 
+use torpor_model::call::job::{AttemptResult, DETAIL_BYTES_MAX};
 use torpor_model::call::{Call, CallIds, Kind, Reply, Request};
 use torpor_model::schedule::{Firing, FiringTiming};
-use torpor_model::{Instant, Outcome, OutcomeKind, ServiceId};
+use torpor_model::{Code, Instant, Outcome, OutcomeKind, ServiceId};
+use torpor_state::jobs::Verdict;
 use torpor_state::schedules::{Due, Ended, Place};
 
 use super::WallTime;
+use crate::jobs::verdict;
 
 /// Doubles with each refusal, up to the next.
 const RETRY_AFTER: Duration = Duration::from_millis(10);
 const RETRY_AFTER_MAX: Duration = Duration::from_secs(1);
-const DETAIL_BYTES_MAX: usize = 160;
 
 pub(super) struct Tick {
     pub due: Due,
@@ -25,6 +27,7 @@ pub(super) struct Tick {
     pub attempts: u32,
     /// The record of the latest.
     firing: Option<Firing>,
+    verdict: Option<Verdict>,
     /// Once its guest has responded, this is its outcome, however the work after that ends.
     pub success: Option<Box<Reply>>,
 }
@@ -32,8 +35,17 @@ pub(super) struct Tick {
 impl Tick {
     pub fn new(due: Due, taken_at: WallTime) -> Box<Tick> {
         let (expires_at, called_at) = (taken_at.instant(due.expires_ms), Instant(0));
-        let (firing, success) = (None, None);
-        Box::new(Tick { due, taken_at, expires_at, called_at, attempts: 0, firing, success })
+        let (firing, verdict, success) = (None, None, None);
+        Box::new(Tick {
+            due,
+            taken_at,
+            expires_at,
+            called_at,
+            attempts: 0,
+            firing,
+            verdict,
+            success,
+        })
     }
 
     pub fn name(&self) -> (ServiceId, Place) {
@@ -48,7 +60,16 @@ impl Tick {
         self.expires_at = self.taken_at.instant(expires_ms);
     }
 
-    pub fn attempted(&mut self, reply: Reply, now: Instant) {
+    /// `may_still_act` if the guest has left a write or a callee unanswered.
+    pub fn attempted(&mut self, reply: Reply, may_still_act: bool, now: Instant) {
+        self.verdict = match (verdict(&reply, false, may_still_act), &reply.outcome) {
+            // If this is its last refusal, the tick was not let in for all its grace.
+            (Verdict::Refused, Outcome::Problem(it)) if it.code != Code::TenantSuspended => {
+                Some(Verdict::Blocked(AttemptResult::of_problem(it, reply.generation)))
+            }
+            (it @ (Verdict::Failed { .. } | Verdict::Blocked(_)), _) => Some(it),
+            (Verdict::Done(_) | Verdict::Rejected { .. } | Verdict::Refused, _) => None,
+        };
         self.firing = Some(self.record(reply, now));
         self.attempts += 1;
     }
@@ -60,7 +81,8 @@ impl Tick {
     }
 
     pub fn end(self) -> Ended {
-        Ended { service: self.due.service, place: self.due.place, firing: self.firing }
+        let Tick { due: Due { service, place, .. }, firing, verdict, .. } = self;
+        Ended { service, place, firing, verdict }
     }
 
     /// The holder knows the timeout of the generation which runs.

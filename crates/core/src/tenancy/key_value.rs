@@ -238,7 +238,10 @@ impl Operation {
             _ if is_over_quota && matches!(self.kind, Kind::Write(_, Basis::Crowded)) => {
                 Err(Limit::crowded().into())
             }
-            Ok(ShardResponse::Rejected(problem)) => Err(problem.into()),
+            Ok(ShardResponse::Rejected(problem)) if io.planted(Bug::DoubtBecomesDenial) => {
+                Err(problem.code.because(problem.detail).into())
+            }
+            Ok(ShardResponse::Rejected(problem)) => Err(problem.with_doubt_in_code().into()),
             Ok(other) => unreachable!("{other:?} answers no key-value operation"),
             Err(Silence::Crowded) => return refuse(self.id, io),
             Err(silence) => Err(self.unanswered(silence).into()),

@@ -96,6 +96,13 @@ pub enum CallMessage {
     /// Abandons these calls, and asks for the answer that follows.
     Recall(Vec<RequestId>),
     Recalled(Vec<RequestId>),
+    /// The sender dispatches this call once it has the answer that follows.
+    Offer {
+        id: RequestId,
+    },
+    OfferTaken {
+        id: RequestId,
+    },
 }
 
 impl CallMessage {

@@ -82,6 +82,16 @@ pub fn bind(
     })
 }
 
+impl Call {
+    /// Whether one release would run it and another keep it as a job, so that its key may have been used for either.
+    pub fn has_key_for_either(&self) -> bool {
+        self.key.is_some()
+            && asks_for_job(&self.request)
+            && self.request.header(header::DELAY_MS).is_none()
+            && matches!(self.kind, Kind::Client | Kind::Service)
+    }
+}
+
 /// The route that takes a call first.
 pub fn first_route<'a>(
     Call { kind, request, .. }: &'a Call,

@@ -17,13 +17,13 @@ pub use self::saved::{JobRest, SavedJob};
 pub use self::sending::{Accepted, Sending, delay_of};
 pub(super) use self::sending::{asks_for_job, can_take};
 pub use self::settings::{ATTEMPTS_MAX, BACKOFF_MAX, JobSettings};
-use super::{Request, Scheme, SmolStr, header};
+use super::{Kind, Request, Scheme, SmolStr, header};
 use crate::fingerprint::Fingerprint;
 use crate::schedule::format_tick;
 use crate::secret::{Sealed, SecretKey};
 use crate::stream::Streams;
 use crate::text::{Invalid, quote, serde_as_text};
-use crate::{Code, Generation, Problem, ServiceId};
+use crate::{CallKey, Code, Digest, Generation, Problem, ServiceId};
 
 pub const BODY_BYTES_MAX: usize = 256 << 10;
 pub const DELAY_MAX: Duration = Duration::from_secs(30 * 24 * 3600);
@@ -31,6 +31,7 @@ pub const DELAY_MAX: Duration = Duration::from_secs(30 * 24 * 3600);
 pub const DETAIL_BYTES_MAX: usize = 160;
 /// A guest's request to this host becomes a job of its own service.
 pub const OWN_JOBS_HOST: &str = "self.jobs.torpor.internal";
+const QUEUES_PATH: &str = "/.queues/";
 
 /// The value of `Torpor-Job`. It is random, or made from the job's key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -98,6 +99,8 @@ pub enum JobOp {
     List { state: Option<JobState>, from: Option<Cursor>, limit: usize },
     /// Gets `Sent`.
     Restore(Vec<SavedJob>),
+    /// Gets `Sent`, as a repeat of its send would, but makes no job.
+    Recall(JobId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -173,14 +176,36 @@ pub struct SendBody {
     pub delay_ms: u64,
 }
 
-/// Of a guest's status. Any other from 400 says that the request itself is at fault.
+/// Whether the job is a message of a queue. Its handler's response is an acknowledgment, whatever follows it.
+pub fn is_message(request: &Request) -> bool {
+    request.target.starts_with(QUEUES_PATH)
+}
+
+/// Whether a guest that is stopped after its response has failed. It has left a part of its job undone.
+pub fn needs_whole_run(kind: &Kind, request: &Request) -> bool {
+    kind.is_attempt() && !is_message(request)
+}
+
+/// Of a guest's status. A redirect comes before the work, but for the one that says where to see its result.
+pub fn is_success(status: u16) -> bool {
+    matches!(status, ..300 | 303)
+}
+
+/// Of a guest's status. Any other that is no success says that the request itself is at fault.
 pub fn is_worth_retrying(status: u16) -> bool {
     matches!(status, 408 | 429 | 500..)
 }
 
+impl JobId {
+    pub fn of_key(ServiceId { tenant, service }: &ServiceId, key: &CallKey) -> JobId {
+        let parts = [tenant.as_str(), service.as_str(), key.as_str()];
+        JobId(*Digest::of_parts(&parts.map(str::as_bytes)).0.first_chunk().expect("it has 32"))
+    }
+}
+
 impl JobOp {
     pub fn writes(&self) -> bool {
-        !matches!(self, JobOp::Get(_) | JobOp::List { .. })
+        !matches!(self, JobOp::Get(_) | JobOp::List { .. } | JobOp::Recall(_))
     }
 }
 

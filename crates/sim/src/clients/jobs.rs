@@ -36,6 +36,8 @@ const SENDS_MAX: u32 = 4;
 /// Comes before the number of attempts that answer 500.
 const FAILS: &str = "/echo/fails/";
 const REJECTS: &str = "/echo/rejects";
+/// A revision has this variable if its code has a handler for jobs. Any other answers them with 200, and does nothing.
+const HANDLER_VARIABLE: &str = "handles_jobs";
 
 #[derive(Default)]
 pub struct Jobs {
@@ -96,6 +98,7 @@ pub struct JobRun {
     /// It gives no response for at least so long. After one, it may be cut short and still succeed.
     lasts: Duration,
     succeeds: bool,
+    is_handled: bool,
     /// Its node's clock has stood still, so it may start after its claim.
     is_unaware: bool,
 }
@@ -164,6 +167,7 @@ impl World {
     pub(super) fn draft_job_settings(&mut self, revision: &mut Revision) {
         let Jobs { settings, lacking_percent, .. } = self.clients.jobs;
         revision.jobs = settings.filter(|_| !self.dice.percent(lacking_percent));
+        revision.variables.extend(revision.jobs.map(|_| (HANDLER_VARIABLE.into(), "1".into())));
     }
 
     pub(super) fn make_jobs(&mut self, service: &ServiceId) {
@@ -392,7 +396,7 @@ impl World {
     pub fn job_run(
         &mut self,
         node: NodeId,
-        Activation { service, request, lease, .. }: &Activation,
+        Activation { service, request, lease, variables, .. }: &Activation,
         (nonce, wake): (u64, Duration),
         ending: &mut Ending,
     ) -> Option<Purpose> {
@@ -409,7 +413,9 @@ impl World {
         let (number, attempt): (usize, u32) =
             (parsed(Some(&request.body)), parsed(request.header(header::ATTEMPT)));
         let fails = request.target.strip_prefix(FAILS).and_then(|it| it.parse().ok());
+        let is_handled = variables.contains_key(HANDLER_VARIABLE);
         match ending {
+            Ending::Answered(_) if !is_handled => {}
             Ending::Answered(response) if Some(attempt) <= fails => response.status = 500,
             Ending::Answered(response) if request.target == REJECTS => response.status = 400,
             _ => {}
@@ -432,6 +438,7 @@ impl World {
             wake,
             lasts: if goes_on(request) { ms(0) } else { sleep_of(request) * 9 / 10 },
             succeeds: matches!(ending, Ending::Answered(response) if response.status < 400),
+            is_handled,
             is_unaware: self.may_be_unaware(node),
         };
         self.clients.jobs.all[number].runs.push(run);

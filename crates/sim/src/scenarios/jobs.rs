@@ -13,7 +13,7 @@ use torpor_model::{Instant, Schedule, ServiceId, Span};
 use super::{measure, measure_ms};
 use crate::churn;
 use crate::clients::JobDraft;
-use crate::dice::{ms, secs};
+use crate::dice::{ms, secs, us};
 use crate::network::Barrier;
 use crate::schedules::add_schedule;
 use crate::world::{Script, World, failure};
@@ -33,6 +33,7 @@ pub fn play(world: &mut World) -> Script {
     with_a_leader_cut_off(world, &service)?;
     with_holders_that_outlast_their_leader(world, &service)?;
     of_a_schedule(world, &service)?;
+    beside_a_canary_without_jobs(world, &service)?;
     through_moves(world, &service)
 }
 
@@ -189,6 +190,46 @@ fn of_a_schedule(world: &mut World, service: &ServiceId) -> Script {
     }
 }
 
+fn beside_a_canary_without_jobs(world: &mut World, service: &ServiceId) -> Script {
+    let settings = world.clients.jobs.settings.take();
+    let canary = world.draft_deploy(service, 50);
+    world.clients.jobs.settings = settings;
+    world.deploy_draft(service, None, canary)?;
+    for _ in 0..20 {
+        let number = send(world, JobDraft::of(service, "/echo"))?;
+        lateness(world, number)?;
+    }
+    world.audit_jobs()
+}
+
+/// Of two nodes, the leader is frozen until its term ends, and its wall clock is then behind. The next leader cannot
+/// date the sends that are repeated, and its log has some of them already.
+pub fn disputed_sends(world: &mut World) -> Script {
+    world.clients.jobs.settings = Some(JobSettings { public: true, ..JobSettings::default() });
+    world.wait_until_ready()?;
+    let service = world.name_services_of("t0", 1).remove(0);
+    world.deploy(&service, None)?;
+    let shard = world.shard_of(&service);
+    for _ in 0..3 {
+        world.wait_until_ready()?;
+        let leader = world.wait_for("a leader", secs(2), |world| world.leader_of(shard))?;
+        let entry = world.nodes().find(|it| *it != leader).expect("there are two");
+        for _ in 0..30 {
+            let number =
+                world.add_job(JobDraft { delay: secs(1), ..JobDraft::of(&service, "/echo") });
+            world.send_job(entry, number, false, Box::new(|_, _| {}));
+            world.run_for(us(200));
+        }
+        let span = world.dice.between(ms(1000), ms(1500));
+        world.freeze(leader, span, false);
+        world.machines[leader].clock.set_wall_error(-3000);
+        world.run_for(secs(8));
+        world.audit_jobs()?;
+        world.run_for(secs(3));
+    }
+    Ok(())
+}
+
 /// Nodes join, so shards move and split. No job may run a second time for that.
 fn through_moves(world: &mut World, service: &ServiceId) -> Script {
     let (first, nodes) = (world.clients.jobs.all.len(), world.machines.0.len());
@@ -335,6 +376,41 @@ mod tests {
             (0..40).filter(is_early).count()
         };
         assert_eq!([0, -3_600_000, -500, -20, 500, 3_600_000].map(early_jobs), [0; 6]);
+    }
+
+    #[test]
+    fn a_job_whose_work_after_its_response_is_cut_runs_again() {
+        let mut world = World::new(Plan::default(), Setup::calm(1), Dice::new(0), None);
+        let (service, node) = (deployed(&mut world).unwrap(), world.any_entry().unwrap());
+        let number = send(&mut world, JobDraft::of(&service, "/sleep/2000/after/data")).unwrap();
+        lateness(&mut world, number).unwrap();
+        world.run_for(ms(500));
+        world.hosts(node).for_each(|host| world.kill_host(node, host));
+        world.audit_jobs().unwrap();
+        assert_eq!(world.clients.jobs.all[number].runs.len(), 2);
+    }
+
+    /// The leader has no cell, and does not know yet that one of the other replicas is gone.
+    #[test]
+    fn a_job_does_not_lose_its_only_attempt_to_a_node_that_had_died() {
+        for victim in 0..2 {
+            let mut world = World::new(Plan::default(), Setup::calm(3), Dice::new(0), None);
+            let service = deployed(&mut world).unwrap();
+            world.clients.jobs.settings.as_mut().unwrap().attempts = 1;
+            world.deploy(&service, None).unwrap();
+            let leader = world.leader_of(world.shard_of(&service)).unwrap();
+            let victim = world.nodes().filter(|it| *it != leader).nth(victim).unwrap();
+            world.freeze(victim, secs(10), false);
+            world.hosts(leader).for_each(|host| world.kill_host(leader, host));
+            for _ in 0..10 {
+                let number = world.add_job(JobDraft::of(&service, "/echo"));
+                world.send_job(leader, number, true, Box::new(|_, _| {}));
+            }
+            world.run_for(secs(12));
+            world.audit_jobs().unwrap();
+            let runs = Vec::from_iter(world.clients.jobs.all.iter().map(|it| it.runs.len()));
+            assert_eq!(runs, [1; 10]);
+        }
     }
 
     fn deployed(world: &mut World) -> Script<ServiceId> {

@@ -19,6 +19,7 @@ mod operations;
 mod queue;
 pub(crate) mod saved;
 pub(crate) mod ticks;
+mod verdict;
 mod visit;
 
 use serde::{Deserialize, Serialize};
@@ -30,7 +31,9 @@ pub(crate) use self::index::{first as first_indexed, page as index_page};
 pub(crate) use self::operations::{growth_bytes_max, read, write};
 pub(crate) use self::queue::STORE;
 use self::queue::{Head, Queue, Time};
-pub use self::visit::{Abandoned, Ended, JobsCommand, Tokens, Verdict, Visit};
+pub use self::ticks::FailedTick;
+pub use self::verdict::Verdict;
+pub use self::visit::{Abandoned, Ended, JobsCommand, Tokens, Visit};
 use crate::data_account::Account;
 use crate::rows::{DiskError, Row, Rows, RowsMut};
 use crate::{GroupTime, Token, home};

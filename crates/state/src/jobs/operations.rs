@@ -5,7 +5,7 @@ use torpor_model::{Code, Problem, ServiceId};
 
 use super::queue::{Job, Lane, OPEN_BYTES, Place, Queue, RECORD_BYTES, Time};
 use super::saved;
-use super::visit::still_acts_ms;
+use super::verdict::still_acts_ms;
 use crate::GroupTime;
 use crate::data_account::Account;
 use crate::planted::{Bug, Planted};
@@ -78,7 +78,9 @@ pub(crate) fn write(
             saved::restore(rows, &mut queue, jobs, quota_bytes)?;
             JobReply::Sent(None)
         }
-        JobOp::Get(_) | JobOp::List { .. } => unreachable!("a read is sent as a query"),
+        JobOp::Get(_) | JobOp::List { .. } | JobOp::Recall(_) => {
+            unreachable!("a read is sent as a query")
+        }
     };
     queue.close(rows)?;
     Ok(reply)
@@ -126,6 +128,9 @@ pub(crate) fn read(
     match call.op {
         JobOp::Get(id) => {
             Ok(JobReply::Job(find(rows, &queue, id)?.status(id), queue.request(rows, id)?))
+        }
+        JobOp::Recall(id) => {
+            Ok(JobReply::Sent(queue.job(rows, id)?.and_then(|it| Some(it.key?.fingerprint))))
         }
         JobOp::List { state, from, limit } => list(rows, &queue, state, from, limit),
         _ => unreachable!("a write is sent as a command"),

@@ -2,14 +2,16 @@
 //!
 //! So a tick that succeeds costs no more than before, and one that is lost with its node is never without its job.
 
-use torpor_model::call::job::{AttemptResult, JobId, JobRequest, is_worth_retrying};
+use torpor_model::call::job::{JobId, JobRequest};
 use torpor_model::schedule::Firing;
 use torpor_model::tenant::TenantState;
-use torpor_model::{Digest, Executed, ServiceId};
+use torpor_model::{Digest, ServiceId};
 
 use super::queue::{Job, Lane, Queue, Time};
-use super::{Outlook, Prospect, visit};
+use super::verdict::{Next, Verdict};
+use super::{Outlook, Prospect};
 use crate::data_account::Account;
+use crate::planted::Planted;
 use crate::rows::{DiskError, RowsMut};
 use crate::schedules::Due;
 use crate::{GroupTime, Standing, catalog};
@@ -18,34 +20,45 @@ use crate::{GroupTime, Standing, catalog};
 const OPEN_MAX: u64 = 10_000;
 const DONE_MIN: u64 = 100;
 
+/// A tick for which another attempt could help.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct FailedTick {
+    pub(crate) due: Due,
+    pub(crate) ended_ms: u64,
+    /// As the verdict finds them.
+    pub(crate) attempts: u32,
+    pub(crate) verdict: Verdict,
+}
+
+impl FailedTick {
+    pub(crate) fn new(due: &Due, firing: &Firing, verdict: Verdict) -> FailedTick {
+        let took_us = firing.timing.map_or(0, |it| it.overhead_us + it.run_us);
+        FailedTick { due: due.clone(), ended_ms: due.due_ms + took_us / 1000, attempts: 1, verdict }
+    }
+}
+
 /// `reached_ms` is the latest time that the shard's schedules have acted on.
 pub(crate) fn retry(
     rows: &mut impl RowsMut,
-    failed: Vec<(Due, Firing)>,
+    failed: Vec<FailedTick>,
     (reached_ms, group): (u64, GroupTime),
 ) -> Result<Option<Outlook>, DiskError> {
     let mut prospects = Vec::new();
-    for (due, firing) in failed {
-        let took_us = firing.timing.map_or(0, |it| it.overhead_us + it.run_us);
-        let time = Time { unix_ms: reached_ms.max(due.due_ms + took_us / 1000), group };
-        prospects.extend(add(rows, &due, firing, time)?.map(|it| (due.service, it)));
+    for tick in failed {
+        let time = Time { unix_ms: reached_ms.max(tick.ended_ms), group };
+        let service = tick.due.service.clone();
+        prospects.extend(add(rows, tick, time)?.map(|it| (service, it)));
     }
     Ok((!prospects.is_empty()).then_some(Outlook { prospects, first_indexed_ms: None }))
 }
 
-/// Whether another attempt could help.
-pub(crate) fn has_failed(firing: &Firing) -> bool {
-    firing.problem.is_some() || is_worth_retrying(firing.status)
-}
-
 fn add(
     rows: &mut impl RowsMut,
-    due: &Due,
-    firing: Firing,
+    FailedTick { ref due, attempts, verdict, .. }: FailedTick,
     time: Time,
 ) -> Result<Option<Prospect>, DiskError> {
     let Due { service, cron, path, tick_ms, .. } = due;
-    if Standing::load(rows, &service.tenant)?.state != TenantState::Active {
+    if Standing::load(rows, &service.tenant)?.state == TenantState::Deleting {
         return Ok(None);
     }
     let current = catalog::current(rows, service)?;
@@ -62,15 +75,11 @@ fn add(
         return Ok(None);
     }
     let request = JobRequest::of_tick(service, cron, path, *tick_ms);
-    let Firing { status, problem, generation, .. } = firing;
-    let mut job = Job::new(&request, schedule.attempts, None, time.unix_ms);
-    job.attempts = u32::from(problem.as_ref().is_none_or(|it| it.executed != Executed::No));
-    job.last = Some(match &problem {
-        Some(problem) => AttemptResult::of_problem(problem, generation),
-        None => AttemptResult { status, code: None, detail: String::new(), generation },
-    });
-    let pause = visit::pause(id, &job, queue.head.settings.unwrap_or_default().backoff.0);
-    job.due_ms += pause.as_millis() as u64;
+    let mut job = Job { attempts, ..Job::new(&request, schedule.attempts, None, time.unix_ms) };
+    let Next::Lane(Lane::Delayed, _) = verdict.apply((id, &mut job), &queue, Planted::default())
+    else {
+        return Ok(None);
+    };
     queue.head.done_max = queue.head.done_max.max(DONE_MIN);
     queue.add(rows, id, Job { lane: Lane::Delayed, ..job }, &request)?;
     queue.close(rows).map(Some)

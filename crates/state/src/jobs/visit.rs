@@ -3,20 +3,18 @@
 //! Both are in one entry, so a place that an attempt has left is taken again without a further commit.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use torpor_model::call::job::{AttemptResult, BACKOFF_MAX, DELAY_MAX, JobId};
+use torpor_model::ServiceId;
+use torpor_model::call::job::JobId;
 use torpor_model::tenant::TenantState;
-use torpor_model::{Code, ServiceId};
 
-use super::queue::{Job, Lane, Listed, Place, Queue, Time};
+use super::queue::{Lane, Listed, Place, Queue, Time};
+use super::verdict::{Next, Verdict};
 use super::{Claimed, Outlook, Prospect};
-use crate::map::Hash;
 use crate::planted::{Bug, Planted};
 use crate::rows::{DiskError, RowsMut};
 use crate::storage::Charged;
-use crate::timing::{LEASE, max_elapsed};
 use crate::{GroupTime, Standing, Token, key_value};
 
 /// The delays that one entry ends, and the records and keys that it drops, beyond those that its claims need.
@@ -24,10 +22,6 @@ const CHORES_MAX: usize = 1024;
 /// A visit claims no more once its requests, or those of its entry, have this size.
 const VISIT_BYTES: u64 = 512 << 10;
 const ENTRY_BYTES: u64 = 4 << 20;
-/// A job that cannot be started is tried again after this part of its age, within these bounds.
-const BLOCKED_AGE_PARTS: u64 = 8;
-const BLOCKED_MS_MIN: u64 = 1000;
-const BLOCKED_MS_MAX: u64 = 300_000;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct JobsCommand {
@@ -58,27 +52,6 @@ pub struct Ended {
     /// It counts only while the job still runs under this.
     pub claim: Token,
     pub verdict: Verdict,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Verdict {
-    Done(AttemptResult),
-    Failed {
-        result: AttemptResult,
-        /// The guest has asked for this pause.
-        after: Option<Duration>,
-        /// What it has sent may take effect for another lease.
-        may_still_act: bool,
-    },
-    /// The guest says that no further attempt can help.
-    Rejected {
-        result: AttemptResult,
-        may_still_act: bool,
-    },
-    /// No guest started, for a cause that any job of the service would meet.
-    Refused,
-    /// No guest started, for a cause that may be this job's alone. So it makes way for others.
-    Blocked(AttemptResult),
 }
 
 /// Claims of which no result will come.
@@ -227,10 +200,7 @@ impl Abandoned {
             }
             Abandoned::Lost { .. } if planted.has(Bug::LostAttemptIsFree) => Some(Verdict::Refused),
             Abandoned::Lost { .. } => {
-                let problem =
-                    Code::LeaseLost.because("the node that began the attempt fell silent");
-                let result = AttemptResult::of_problem(&problem, None);
-                Some(Verdict::Failed { result, after: None, may_still_act: true })
+                Some(Verdict::lost("the node that began the attempt fell silent"))
             }
         };
         let ended =
@@ -250,57 +220,10 @@ impl Ended {
         let Some(mut job) = queue.job(rows, id)?.filter(|it| it.claim == Some(claim)) else {
             return Ok(());
         };
-        let Time { unix_ms: now_ms, group } = queue.time;
-        let (lane, time) = match verdict {
-            Verdict::Done(result) => {
-                job.last = Some(result);
-                return queue.end(rows, (id, &mut job), false);
-            }
-            Verdict::Refused if planted.has(Bug::RefusalCostsAttempt) => {
-                (if job.attempts < job.attempts_max { Lane::Ready } else { Lane::Dead }, job.due_ms)
-            }
-            Verdict::Refused => {
-                job.attempts -= 1;
-                return queue.put_back(rows, (id, &mut job));
-            }
-            Verdict::Blocked(result) => {
-                let pause_ms = now_ms.saturating_sub(job.created_ms) / BLOCKED_AGE_PARTS;
-                (job.attempts, job.last) = (job.attempts - 1, Some(result));
-                job.due_ms = now_ms + pause_ms.clamp(BLOCKED_MS_MIN, BLOCKED_MS_MAX);
-                (Lane::Delayed, job.due_ms)
-            }
-            Verdict::Failed { result, after, may_still_act } if job.attempts < job.attempts_max => {
-                let backoff = queue.head.settings.unwrap_or_default().backoff.0;
-                let pause = after.map_or_else(|| pause(id, &job, backoff), |it| it.min(DELAY_MAX));
-                let least_ms = if may_still_act { still_acts_ms() } else { 0 };
-                job.due_ms = now_ms + least_ms.max(pause.as_millis() as u64);
-                job.last = Some(result);
-                (Lane::Delayed, job.due_ms)
-            }
-            Verdict::Failed { result, may_still_act, .. }
-            | Verdict::Rejected { result, may_still_act } => {
-                if may_still_act {
-                    job.due_ms = now_ms + still_acts_ms();
-                }
-                (job.last, job.ended_ms) = (Some(result), Some(now_ms));
-                (Lane::Dead, group.0)
-            }
-        };
-        queue.shift(rows, (id, &mut job), lane, time)
+        match verdict.apply((id, &mut job), queue, planted) {
+            Next::End => queue.end(rows, (id, &mut job), false),
+            Next::First => queue.put_back(rows, (id, &mut job)),
+            Next::Lane(lane, time) => queue.shift(rows, (id, &mut job), lane, time),
+        }
     }
-}
-
-/// How long after its record an attempt may still act. No other starts meanwhile, not even by its owner's retry.
-pub(super) fn still_acts_ms() -> u64 {
-    max_elapsed(LEASE).as_millis() as u64
-}
-
-/// It doubles with each failure, and is up to half as long again, so that jobs which failed together part.
-pub(super) fn pause(id: JobId, job: &Job, backoff: Duration) -> Duration {
-    const STEPS: u32 = 1024;
-    let failures = job.attempts - job.attempts_before;
-    let doubled =
-        backoff.saturating_mul(2u32.saturating_pow(failures.saturating_sub(1))).min(BACKOFF_MAX.0);
-    let seed = Hash(u64::from_be_bytes(*id.0.first_chunk().expect("it has 16")));
-    doubled + doubled * (seed.mix(job.attempts.into()) as u32 % STEPS) / (2 * STEPS)
 }

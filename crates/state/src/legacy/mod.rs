@@ -13,6 +13,7 @@ pub(crate) mod changes;
 mod commands;
 pub(crate) mod countersign;
 pub(crate) mod deletions;
+pub(crate) mod firings;
 pub(crate) mod migration;
 mod receipts;
 mod rules;

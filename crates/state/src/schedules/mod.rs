@@ -32,6 +32,8 @@ use self::resumption::{LEAD_MAX_MS, LONE_LEAD_MAX_MS, Open, Resumption};
 use self::timeline::Timeline;
 use super::rows::{DiskError, Key, Row, Rows, RowsMut, Space};
 use super::{ShardResponse, Standing, catalog};
+use crate::jobs::{FailedTick, Verdict};
+use crate::legacy::firings::{self as legacy, EndedWithoutVerdict};
 use crate::planted::{Bug, Planted};
 
 /// Schedules that one entry works on, which bounds the time that applying it takes.
@@ -47,7 +49,8 @@ pub enum ScheduleCommand {
         until_ms: u64,
         limit: usize,
     },
-    Record(Vec<Ended>),
+    /// As `Record`, with no verdicts. Like all that end so, it is of store format 7 and before.
+    Record7(Vec<EndedWithoutVerdict>),
     /// As `Rewind`, but ticks that are due again still count as missed. Only in logs of build 5cd6a74 and before.
     Rewind0_4 {
         to_ms: u64,
@@ -60,9 +63,8 @@ pub enum ScheduleCommand {
         limit: usize,
         sated: BTreeSet<Name>,
     },
-    /// Records a batch of the claims up to a place as lost, `except` those that are still renewed. It gives
-    /// reserved ticks back.
-    Expire {
+    /// As `Expire`, with no verdicts.
+    Expire7 {
         up_to: Place,
         except: BTreeSet<Place>,
     },
@@ -124,6 +126,13 @@ pub enum ScheduleCommand {
         refused: Vec<(ServiceId, Place)>,
         claimed: Vec<(ServiceId, Place)>,
     },
+    Record(Vec<Ended>),
+    /// Records a batch of the claims up to a place as lost, `except` those that are still renewed. It gives
+    /// reserved ticks back.
+    Expire {
+        up_to: Place,
+        except: BTreeSet<Place>,
+    },
 }
 
 /// By which a claim or a rewind applies. A replica that applies an old entry late must do what the others did.
@@ -171,6 +180,8 @@ pub struct Ended {
     pub service: ServiceId,
     pub place: Place,
     pub firing: Option<Firing>,
+    /// If another attempt could help.
+    pub verdict: Option<Verdict>,
 }
 
 /// What the leader must know after an entry that touched schedules.
@@ -183,7 +194,7 @@ pub struct Outlook {
     /// Claimed ticks whose schedules this entry kept, as they are now.
     pub revised: Vec<Due>,
     /// The ticks whose firings it has recorded as failed, until they are offered to the jobs.
-    pub failed: Vec<(Due, Firing)>,
+    pub failed: Vec<FailedTick>,
     /// If this entry left no claim to expire: those that it spared.
     pub spared: Option<BTreeSet<Place>>,
     /// The first claimed tick that still lacks its outcome, and the end of all that are claimed.
@@ -330,12 +341,15 @@ impl ScheduleCommand {
         planted: Planted,
     ) -> Result<Outlook, DiskError> {
         let (mut timeline, mut claimed, mut spared) = (Timeline::load(rows)?, Vec::new(), None);
-        let (rules, mut withdrawn, mut failed) = (self.rules(), Vec::new(), Vec::new());
+        let (rules, mut withdrawn) = (self.rules(), Vec::new());
+        let has_verdicts = matches!(self, Self::Record(_) | Self::Expire { .. });
+        let mut failed = Failures { has_verdicts, ticks: Vec::new() };
         match self {
             ScheduleCommand::Expire { .. } if planted.has(Bug::FireInheritedClaims) => {
                 timeline.cursor = Place::default();
             }
-            ScheduleCommand::Expire { up_to, except } => {
+            ScheduleCommand::Expire { up_to, except }
+            | ScheduleCommand::Expire7 { up_to, except } => {
                 spared = expire(rows, up_to, &except, &timeline, &mut failed)?.then_some(except);
             }
             ScheduleCommand::Recover => {
@@ -399,6 +413,11 @@ impl ScheduleCommand {
                 let lead_ms = if is_alone { LONE_LEAD_MAX_MS } else { LEAD_MAX_MS };
                 Resumption::close(rows, &mut timeline, (reached_ms, latest_ms), lead_ms, planted)?;
             }
+            ScheduleCommand::Record7(batch) => {
+                batch
+                    .into_iter()
+                    .try_for_each(|it| record(rows, it.into(), &timeline, &mut failed))?;
+            }
             ScheduleCommand::Record(batch) => {
                 batch
                     .into_iter()
@@ -417,7 +436,28 @@ impl ScheduleCommand {
             | ScheduleCommand::ClaimDue { .. }
             | ScheduleCommand::ReserveDue { .. } => {}
         }
-        Ok(Outlook { claimed, withdrawn, spared, failed, ..timeline.store(rows)? })
+        Ok(Outlook { claimed, withdrawn, spared, failed: failed.ticks, ..timeline.store(rows)? })
+    }
+}
+
+/// The ticks of one entry that are to be offered to the jobs.
+struct Failures {
+    has_verdicts: bool,
+    ticks: Vec<FailedTick>,
+}
+
+impl Failures {
+    fn note(
+        &mut self,
+        rows: &impl Rows,
+        (due, firing): (&Due, &Firing),
+        verdict: Option<Verdict>,
+    ) -> Result<(), DiskError> {
+        self.ticks.extend(match self.has_verdicts {
+            true => verdict.map(|it| FailedTick::new(due, firing, it)),
+            false => legacy::failure(rows, due, firing)?,
+        });
+        Ok(())
     }
 }
 
@@ -427,7 +467,7 @@ fn expire(
     up_to: Place,
     except: &BTreeSet<Place>,
     timeline: &Timeline,
-    failed: &mut Vec<(Due, Firing)>,
+    failed: &mut Failures,
 ) -> Result<bool, DiskError> {
     let limit = BATCH_MAX + except.len();
     let mut claims = timeline.claims(rows, limit)?;
@@ -439,9 +479,9 @@ fn expire(
             progress.give_back(rows, timeline)?;
             continue;
         }
-        let lost = Code::LeaseLost.because("the node that had claimed the tick fell silent");
-        let firing = due.failed(lost);
-        failed.push((due, firing.clone()));
+        let detail = "the node that had claimed the tick fell silent";
+        let firing = due.failed(Code::LeaseLost.because(detail));
+        failed.note(rows, (&due, &firing), Some(Verdict::lost(detail)))?;
         progress.fire(firing);
         progress.advance(rows, timeline)?;
     }
@@ -465,15 +505,16 @@ fn record(
     rows: &mut impl RowsMut,
     ended: Ended,
     timeline: &Timeline,
-    failed: &mut Vec<(Due, Firing)>,
+    failed: &mut Failures,
 ) -> Result<(), DiskError> {
     let Some(mut progress) = Progress::at(rows, &ended.service, ended.place)? else {
         return Ok(());
     };
-    let failure = ended.firing.as_ref().filter(|it| crate::jobs::ticks::has_failed(it));
-    failed.extend(failure.map(|it| (progress.due().clone(), it.clone())));
     match ended.firing {
-        Some(firing) => progress.fire(firing),
+        Some(firing) => {
+            failed.note(rows, (progress.due(), &firing), ended.verdict)?;
+            progress.fire(firing)
+        }
         None => _ = progress.miss(0, MissCause::TooLate),
     }
     progress.advance(rows, timeline)

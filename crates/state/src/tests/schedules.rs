@@ -1,3 +1,4 @@
+mod attempts;
 mod backlogs;
 mod set_back;
 
@@ -47,7 +48,7 @@ impl Group {
     fn record(&mut self, claimed: &[Due]) {
         let ended = |due: &Due| {
             let firing = Some(due.failed(Code::GuestTrapped.because("")));
-            Ended { service: due.service.clone(), place: due.place, firing }
+            Ended { service: due.service.clone(), place: due.place, firing, verdict: None }
         };
         self.step(ScheduleCommand::Record(claimed.iter().map(ended).collect()));
     }

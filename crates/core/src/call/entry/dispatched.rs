@@ -19,6 +19,7 @@ use torpor_model::call::{Call, CallUid, LedgerStatus, Reply};
 use torpor_model::{Code, Instant, MachineTime, Name, Outcome, Problem, ServiceId};
 use torpor_state::map::{Hash, NodeId, home};
 
+use super::TRANSIT_MAX;
 use crate::call::holder::lease::FIRST_CALL_LEASE;
 use crate::call::keyed::RECORD_GRACE;
 use crate::call::stream::{Sequence, last_frame};
@@ -117,6 +118,8 @@ pub(in crate::call) struct Dispatched {
     pub holder: NodeId,
     /// Its large body is on its way, and its dispatch has yet to follow.
     pub awaits_body: bool,
+    /// The call, until its holder has taken the [offer](super::offers).
+    pub offered: Option<Box<Call>>,
     pub sent: Instant,
     /// What its holder adds to the `timeout`, as the call lay unread. Other replicas do not know of it.
     unread: Duration,
@@ -160,6 +163,7 @@ impl Dispatched {
             service: call.service.clone(),
             holder,
             awaits_body: false,
+            offered: None,
             sent: io.now,
             unread: call.time_allowed(Duration::ZERO).unwrap_or_default(),
             timeout: None,
@@ -195,13 +199,21 @@ impl Dispatched {
 
     pub fn given_up_at(&self) -> Instant {
         let lease_ends = self.call_lease.max(self.postponed_to);
-        let waits_until = if self.is_lost { self.recalled_until } else { Instant::NEVER };
+        let waits_until = match (self.is_lost, &self.offered) {
+            (true, _) => self.recalled_until,
+            (false, Some(_)) => self.sent + TRANSIT_MAX,
+            (false, None) => Instant::NEVER,
+        };
         self.capped().gives_up_at().min(waits_until).max(lease_ends)
+    }
+
+    fn is_unknown_to_holder(&self) -> bool {
+        self.awaits_body || self.offered.is_some()
     }
 
     /// Whether its holder must not start it once it is given up, and may have yet to.
     pub fn may_be_unstarted(&self) -> bool {
-        !(self.is_lost || self.awaits_body || self.client.keyed || self.client.has_head)
+        !(self.is_lost || self.is_unknown_to_holder() || self.client.keyed || self.client.has_head)
     }
 
     /// Grants the holder as long a call lease as the deadline and the `inherited` leases allow.
@@ -279,7 +291,10 @@ impl Dispatched {
     }
 
     pub fn give_up(self, io: &mut Io) {
+        let is_background = matches!(self.client.id.origin(), Origin::Schedule | Origin::Job);
         let problem = match self.is_lost {
+            _ if is_background && self.is_unknown_to_holder() => Code::RouteUnavailable
+                .because("the call's holder fell silent before it had the call"),
             true => Code::LeaseLost.because("contact with the call's holder was lost"),
             false => Code::DeadlineExceeded.because("no result came before the deadline"),
         };

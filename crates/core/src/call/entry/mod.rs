@@ -5,6 +5,7 @@
 mod bodies;
 mod dispatched;
 mod heat;
+mod offers;
 mod recall;
 pub(super) mod spill;
 mod stream;
@@ -218,6 +219,13 @@ impl Entry {
 
     /// A firing comes directly here, because its scheduler has bounded and placed it.
     pub fn dispatch(&mut self, client: Client, call: Call, holder: NodeId, io: &mut Io) {
+        match holder != io.config.node && call.kind.is_attempt() {
+            true => self.offer(client, call, holder, io),
+            false => self.send_call(client, call, holder, io),
+        }
+    }
+
+    fn send_call(&mut self, client: Client, call: Call, holder: NodeId, io: &mut Io) {
         match holder != io.config.node && is_large(&call.request.body) {
             true => self.send_body(client, call, holder, io),
             false => self.send_dispatch(client, (call, false), holder, io),

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use torpor_model::call::{Reply, Side, bind, never_started};
+use torpor_model::fingerprint::KeyedRequest;
 use torpor_model::overload::Overload;
 use torpor_model::stream::Streams;
 use torpor_model::{Code, Digest, Generation, Instant, Name, Problem, ServiceId};
@@ -305,10 +306,17 @@ fn pin(
         return accepted.reject(refusal, io);
     }
     let release = record.release.as_ref().expect("a service that serves has one");
-    let binding = match bind(&accepted.call, release, || io.draw()) {
+    let mut binding = match bind(&accepted.call, release, || io.draw()) {
         Ok(binding) => binding,
+        Err(problem) if accepted.call.has_key_for_either() => {
+            return unrouted(accepted, problem, None, io);
+        }
         Err(problem) => return accepted.reject(problem, io),
     };
+    if io.planted(Bug::AttemptOnAnySide) && accepted.call.kind.is_attempt() {
+        binding.lot = io.draw();
+        binding.component = release.revision(binding.lot).component(&accepted.call.request.target);
+    }
     let (lot, revision) = (binding.lot, release.revision(binding.lot));
     let streams = &mut accepted.call.request.streams;
     if *streams == Streams::Both && binding.streams < Streams::Both {
@@ -366,6 +374,10 @@ fn pin(
     let (record, stops_at, acts_until) = (record.clone(), accepted.deadline.at(), Instant(0));
     caller_owner::remove(&mut accepted.call.request);
     let inherited_claims = InheritedClaim::take(&mut accepted.call.request);
+    let call = &accepted.call;
+    let either = call.key.clone().filter(|_| call.has_key_for_either()).map(|key| {
+        KeyedRequest::new(call.service.clone(), key, &mut call.request.clone(), &io.config.domain)
+    });
     let begun = binding.is_submission.then(|| Submission::begin(&mut accepted.call, release, io));
     let submission = match begun.transpose() {
         Ok(submission) => submission.map(Box::new),
@@ -386,7 +398,10 @@ fn pin(
         host_time: Default::default(),
         submission,
     });
-    io.signal(if pinned.is_keyed() { Signal::Claim(pinned) } else { Signal::Admit(pinned) });
+    io.signal(match either {
+        Some(request) => Signal::AskOtherPlace(pinned, request.into()),
+        None => pinned.next_stage(),
+    });
 }
 
 impl AcceptedCall {

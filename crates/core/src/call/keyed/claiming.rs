@@ -358,8 +358,10 @@ impl KeyedCall {
     }
 
     pub(super) fn unstarted(&mut self) -> Option<&mut PinnedCall> {
-        let (Stage::Looking(claimant, _) | Stage::Claiming(claimant)) = &mut self.stage else {
-            return None;
+        let claimant = match &mut self.stage {
+            Stage::Looking(claimant, _) | Stage::Claiming(claimant) => claimant,
+            Stage::AskingOtherPlace(pinned) => return Some(pinned),
+            _ => return None,
         };
         let Run::Unstarted(pinned) = &mut claimant.run else { return None };
         Some(pinned)

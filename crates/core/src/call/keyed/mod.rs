@@ -10,6 +10,7 @@
 //! Every final reply is a copy of what the ledger holds. Whatever else happens is `undecided`.
 
 mod claiming;
+mod either;
 mod habits;
 mod margin;
 mod parked;
@@ -20,7 +21,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use torpor_model::call::{LedgerStatus, Reply};
+use torpor_model::call::{Call, LedgerStatus, Reply};
 use torpor_model::fingerprint::KeyedRequest;
 use torpor_model::overload::Overload;
 use torpor_model::{Code, Executed, Instant, Name, Outcome, OutcomeKind, Problem};
@@ -36,7 +37,9 @@ use self::margin::Margin;
 pub(super) use self::margin::{RECORD_GRACE, RECORD_MARGIN_MAX};
 use self::parked::{PARKED_FOR, Parked};
 use super::host_calls::InheritedClaim;
-use super::{AcceptedCall, Arrival, CallId, Deadline, FencedResult, never_started, rejection};
+use super::{
+    AcceptedCall, Arrival, CallId, Deadline, FencedResult, PinnedCall, never_started, rejection,
+};
 use crate::config::{LEASE, TICK, min_elapsed};
 use crate::io::{Io, Signal};
 use crate::shard::lease::{Claim, LeaseRun, RouteLeases};
@@ -121,6 +124,8 @@ enum Stage {
     Watching,
     /// The call has no route, which is the answer once the ledger says that the key has no record.
     Recalling(Box<Reply>),
+    /// It could be [`either`] a call or a job.
+    AskingOtherPlace(Box<PinnedCall>),
 }
 
 impl Keyed {
@@ -149,22 +154,28 @@ impl Keyed {
     }
 
     fn open(&self, accepted: &mut AcceptedCall, io: &mut Io) -> Option<KeyedCall> {
+        let Call { service, key, request, .. } = &mut accepted.call;
+        let key = key.clone().expect("it is keyed");
+        let request = KeyedRequest::new(service.clone(), key, request, &io.config.domain);
+        self.open_with(accepted, request, io)
+    }
+
+    fn open_with(
+        &self,
+        accepted: &AcceptedCall,
+        request: KeyedRequest,
+        io: &mut Io,
+    ) -> Option<KeyedCall> {
         if !self.calls.has_room(accepted.tenant(), io.config.bounds.calls) {
             accepted.reject(Overload::KeysInFlight.into(), io);
             return None;
         }
-        let (service, key) =
-            (&accepted.call.service, accepted.call.key.as_ref().expect("it is keyed"));
+        let ledger = Hash::of_call(&request.service, &request.key);
         Some(KeyedCall {
             id: accepted.id,
-            request: KeyedRequest::new(
-                service.clone(),
-                key.clone(),
-                &mut accepted.call.request,
-                &io.config.domain,
-            ),
+            request,
             token: Token { incarnation: io.config.incarnation, number: io.number() },
-            ledger: Hash::of_call(service, key),
+            ledger,
             deadline: accepted.deadline,
             arrival: accepted.arrival,
             awaited: true,
@@ -299,6 +310,9 @@ impl Keyed {
             io.claims.ends(call.claim(), io.now).unwrap_or_default().max(asked + LEASE);
         io.claims.release(call.claim());
         match (found, std::mem::replace(&mut call.stage, Stage::Watching)) {
+            (found, Stage::AskingOtherPlace(pinned)) if !call.is_recorded_in(&found) => {
+                call.hear_other_place(pinned, found, io)
+            }
             // Its own record expired, and another request has the key now. This one did run.
             (
                 ShardResponse::Call(record) | ShardResponse::CallThatWrote(record, _),
@@ -422,7 +436,9 @@ impl Keyed {
             }
             Stage::Looking(..) | Stage::Tentative(_) | Stage::Running | Stage::Recording { .. } => {
             }
-            Stage::Watching | Stage::Recalling(_) => return call.cancel_rpc(io),
+            Stage::Watching | Stage::Recalling(_) | Stage::AskingOtherPlace(_) => {
+                return call.cancel_rpc(io);
+            }
         }
         self.wait(call, io);
     }
@@ -485,7 +501,7 @@ impl Keyed {
                 }
                 Stage::Watching => call.give_up(in_progress(), io),
                 Stage::Claiming(_) => self.withdraw(call, never_started(), io),
-                Stage::Recalling(_) => call.give_up(unavailable(), io),
+                Stage::Recalling(_) | Stage::AskingOtherPlace(_) => call.give_up(unavailable(), io),
                 Stage::Running => unreachable!("the cells time a running call"),
             }
             self.discard_if_over(id, was_tentative, io);

@@ -123,6 +123,8 @@ impl Node {
                 self.io.send(from, CallMessage::Recalled(ids));
             }
             CallMessage::Recalled(ids) => ids.into_iter().for_each(|id| self.entry.dropped(id, io)),
+            CallMessage::Offer { id } => io.send(from, CallMessage::OfferTaken { id }),
+            CallMessage::OfferTaken { id } => self.entry.offer_taken(from, id, io),
             CallMessage::ReadAhead(soon) => self.resolver.read_ahead(soon, io),
         }
     }

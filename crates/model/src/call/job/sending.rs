@@ -9,7 +9,7 @@ use crate::call::{Call, Request, Response, header};
 use crate::fingerprint::{Fingerprint, KeyedRequest};
 use crate::secret::SecretKey;
 use crate::text::quote;
-use crate::{Code, Digest, Problem, Release, Revision, Size};
+use crate::{Code, Problem, Release, Revision, Size};
 
 const RESPOND_ASYNC: &str = "respond-async";
 
@@ -94,11 +94,7 @@ impl Sending {
         request.headers.retain(|name| name != header::DELAY_MS && name != header::DEPTH);
         let keyed = call.key.clone();
         let keyed = keyed.map(|key| KeyedRequest::new(service.clone(), key, &mut request, domain));
-        let id = call.key.as_ref().map_or(random, |key| {
-            let parts = [service.tenant.as_str(), service.service.as_str(), key.as_str()];
-            let Digest(digest) = Digest::of_parts(&parts.map(str::as_bytes));
-            JobId(*digest.first_chunk().expect("it has 32"))
-        });
+        let id = call.key.as_ref().map_or(random, |key| JobId::of_key(service, key));
         let key = keyed.as_ref().map(|it| JobKey {
             fingerprint: it.fingerprint(revision.credential_headers.as_deref(), secret),
             retention: revision.limits.keeps_keys_for(margin),

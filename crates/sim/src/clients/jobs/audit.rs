@@ -214,13 +214,16 @@ impl World {
     /// `status` is what its service has of it at the end.
     fn broken_by_end(&self, job: &Job, status: Option<&JobStatus>) -> Option<&'static str> {
         let has_succeeded = job.may_have_ended || job.runs.iter().any(|it| it.succeeds);
+        let is_handled =
+            job.may_have_ended || job.runs.iter().any(|it| it.succeeds && it.is_handled);
         let Some(status) = status else {
             let may_be_erased = self.may_be_erased(&job.draft.service);
-            let may_be_gone = has_succeeded || job.may_be_cancelled || may_be_erased;
+            let may_be_gone = is_handled || job.may_be_cancelled || may_be_erased;
             return (job.accepted.is_some() && !may_be_gone).then_some("JobLost");
         };
         match (status.state, &status.last) {
             (JobState::Done, _) if !has_succeeded => Some("JobNeverRan"),
+            (JobState::Done, _) if !is_handled => Some("JobDoneUnhandled"),
             (JobState::Cancelled, _) if !job.may_be_cancelled => Some("JobLost"),
             (JobState::Dead, None) => Some("JobDiedOfRefusal"),
             (JobState::Dead, Some(last))

@@ -3,7 +3,7 @@
 //! A failure says that the guest will not act again. So the holder gives one only after every fence
 //! that it has put on a write or a callee has passed, unless those were answered.
 
-use torpor_model::call::{LedgerStatus, Reply, Response, Side, Timing, header};
+use torpor_model::call::{LedgerStatus, Reply, Response, Side, Timing, header, job};
 use torpor_model::channel::socket_call;
 use torpor_model::logs::{CallOutput, Output, Stream, TraceId};
 use torpor_model::tenant::Ownership;
@@ -61,7 +61,7 @@ impl Cells {
         self.cut(admitted, problem, leases, io);
     }
 
-    /// Ends a call whose guest was stopped. A response that it had given still counts.
+    /// Ends a call whose guest was stopped. A response that it had given still counts, unless that would call a job done.
     pub(super) fn cut(
         &mut self,
         admitted: Admitted,
@@ -69,7 +69,9 @@ impl Cells {
         leases: &RouteLeases,
         io: &mut Io,
     ) {
-        if let Answer::Withheld(_) = admitted.answer {
+        if let Answer::Withheld(withheld) = &admitted.answer
+            && !(admitted.needs_whole_run() && job::is_success(withheld.0.status))
+        {
             admitted.remark_on_cut(&problem.detail, io);
             let Answer::Withheld(withheld) = admitted.answer else { unreachable!() };
             return self.succeed(admitted.pinned, withheld.0, withheld.1, leases, io);
@@ -117,6 +119,11 @@ impl Cells {
 }
 
 impl Admitted {
+    pub(super) fn needs_whole_run(&self) -> bool {
+        let call = &self.pinned.accepted.call;
+        job::needs_whole_run(&call.kind, &call.request)
+    }
+
     /// Nobody else tells the tenant when work after a response is cut short.
     pub(super) fn remark_on_cut(&self, reason: &str, io: &mut Io) {
         if !matches!(self.answer, Answer::Owed) {

@@ -153,10 +153,11 @@ impl Cells {
 fn as_a_calls(problem: Problem) -> Problem {
     match problem.code {
         Code::OutcomeUnavailable => {
-            Code::LeaseLost.because("the shard did not answer in time, and the job may be kept")
+            let detail = format!("the job may be kept: {}", problem.detail);
+            problem.recast(Code::LeaseLost).reworded(detail)
         }
         Code::ShardUnavailable | Code::ServiceNotFound | Code::TenantSuspended => {
-            Code::RouteUnavailable.because(problem.detail)
+            problem.recast(Code::RouteUnavailable)
         }
         _ => problem,
     }

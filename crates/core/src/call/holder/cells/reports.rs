@@ -172,6 +172,9 @@ impl Cells {
                 admitted.remark_on_deadline(&problem, io);
                 problem.into()
             }
+            (Ending::Failed(problem), Answer::Withheld(_)) if admitted.needs_whole_run() => {
+                return self.cut(admitted, problem, leases, io);
+            }
             // The host knew only the end that the lease had then. The next start goes by its renewals.
             (Ending::TooLate, Answer::Owed)
                 if admitted.repairs == 0
@@ -219,10 +222,10 @@ impl Admitted {
             && response.body.len() <= self.pinned.response_bytes_max()
     }
 
-    /// Of a firing only the status is recorded, and of an attempt also why it failed. The rest must not travel to its leader.
+    /// Of a firing or an attempt only the status is recorded, and why it failed. The rest must not travel to its leader.
     fn wanted_part(&self, mut response: Response) -> Response {
         let kind = &self.pinned.accepted.call.kind;
-        if kind.is_attempt() && response.status >= 400 {
+        if kind.is_background() && response.status >= 400 {
             let after =
                 response.headers.get(header::RETRY_AFTER).filter(|it| it.len() <= DETAIL_BYTES_MAX);
             response.headers = after.map(|it| (header::RETRY_AFTER, it)).into_iter().collect();
