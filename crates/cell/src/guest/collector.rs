@@ -80,6 +80,12 @@ impl Collector {
         Ok(Collecting { collector: self, status, headers, declared, written_bytes, body, trailers })
     }
 
+    /// The start of a failure's body, which is kept and shown. So it has no secret, nor the start of one.
+    fn cause(&self, start: &[u8], written_bytes: u64) -> String {
+        let text = String::from_iter(start.utf8_chunks().map(|it| it.valid()));
+        self.link.mask().line(&text, start.len() as u64 == written_bytes)
+    }
+
     fn sends_body(&self, status: u16) -> bool {
         !self.head_only && !has_no_body(status)
     }
@@ -189,11 +195,15 @@ impl Collecting {
         if !is_sent && declared.is_none() && written_bytes > 0 {
             headers.push(CONTENT_LENGTH.as_str(), written_bytes.to_string());
         }
-        let response = match collector.outflow.filter(|_| is_sent) {
+        let response = match collector.outflow.as_ref().filter(|_| is_sent) {
             Some(outflow) => outflow.end(status, trailers),
             None => {
                 trailers::attach(&mut headers, &trailers).map_err(|_| headers_too_large())?;
-                Response { status, headers, body: body.into() }
+                let body = match collector.is_unread && status >= 400 {
+                    true => collector.cause(&body, written_bytes).into(),
+                    false => body.into(),
+                };
+                Response { status, headers, body }
             }
         };
         Ok(collector.link.answer.give(response)?)

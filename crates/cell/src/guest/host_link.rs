@@ -182,7 +182,7 @@ impl HostLink {
     }
 
     /// Its size is the secrets', so it is left out of what the host holds for the guest.
-    fn mask(&self) -> &Mask {
+    pub fn mask(&self) -> &Mask {
         self.mask.get_or_init(|| heap::weigh(|| Mask::new(&self.secrets)).0)
     }
 

@@ -202,8 +202,8 @@ fn beside_a_canary_without_jobs(world: &mut World, service: &ServiceId) -> Scrip
     world.audit_jobs()
 }
 
-/// Of two nodes, the leader is frozen until its term ends, and its wall clock is then behind. The next leader cannot
-/// date the sends that are repeated, and its log has some of them already.
+/// Of two nodes, the leader restarts, and the other's wall clock falls behind. The next leader cannot date the sends
+/// that are repeated, and its log has some of them already.
 pub fn disputed_sends(world: &mut World) -> Script {
     world.clients.jobs.settings = Some(JobSettings { public: true, ..JobSettings::default() });
     world.wait_until_ready()?;
@@ -220,9 +220,8 @@ pub fn disputed_sends(world: &mut World) -> Script {
             world.send_job(entry, number, false, Box::new(|_, _| {}));
             world.run_for(us(200));
         }
-        let span = world.dice.between(ms(1000), ms(1500));
-        world.freeze(leader, span, false);
-        world.machines[leader].clock.set_wall_error(-3000);
+        world.stop(leader, ms(500));
+        world.machines[entry].clock.set_wall_error(-3000);
         world.run_for(secs(8));
         world.audit_jobs()?;
         world.run_for(secs(3));

@@ -92,7 +92,7 @@ pub(crate) fn follow(
 ) -> Result<Option<Outlook>, DiskError> {
     let time = Time { unix_ms: record.created_unix_ms, group: now };
     let Some(mut queue) = Queue::open(rows, service, time)? else { return Ok(None) };
-    queue.head.configure(Some(record));
+    queue.head.configure(rows, service, Some(record))?;
     let prospects = vec![(service.clone(), queue.close(rows)?)];
     Ok(Some(Outlook { prospects, first_indexed_ms: None }))
 }

@@ -14,7 +14,7 @@ use torpor_model::call::job::{
     JobStatus,
 };
 use torpor_model::limits::JOB_PATH_BYTES_MAX;
-use torpor_model::{GenerationRecord, ServiceId};
+use torpor_model::{GenerationRecord, Release, ServiceId};
 
 use super::{Prospect, index};
 use crate::data_account::Account;
@@ -22,7 +22,7 @@ use crate::key_value::Expiring;
 use crate::rows::{self, DiskError, Key, Rows, RowsMut, Space};
 use crate::storage::ROW_OVERHEAD_BYTES;
 use crate::timing::max_elapsed;
-use crate::{GroupTime, Token, catalog};
+use crate::{GroupTime, Life, Token, catalog};
 
 /// No manifest can grant a store of this name.
 pub(crate) const STORE: &str = "#jobs";
@@ -213,10 +213,23 @@ impl Head {
         rows.delete(&Key::of_service(Space::JobHead, service).0)
     }
 
-    pub fn configure(&mut self, record: Option<&GenerationRecord>) {
-        let stable = record.and_then(|it| it.release.as_ref()).map(|it| &it.stable);
-        self.settings = stable.and_then(|it| it.jobs);
-        self.retention = stable.map_or(self.retention, |it| it.limits.key_retention.0);
+    /// `record` is the service's newest generation.
+    pub fn configure(
+        &mut self,
+        rows: &impl Rows,
+        service: &ServiceId,
+        record: Option<&GenerationRecord>,
+    ) -> Result<(), DiskError> {
+        let revision = match record.and_then(|it| it.release.as_ref()) {
+            // Up to store format 7, a generation had no life, and its canary's `[jobs]` did not count.
+            Some(it) if it.canary.is_some() && Life::stored(rows, service)?.is_none() => {
+                Some(&it.stable)
+            }
+            release => release.map(Release::of_jobs),
+        };
+        self.settings = revision.and_then(|it| it.jobs);
+        self.retention = revision.map_or(self.retention, |it| it.limits.key_retention.0);
+        Ok(())
     }
 
     pub fn count(&self, lane: Lane) -> u64 {
@@ -305,7 +318,7 @@ impl<'a> Queue<'a> {
             Some(head) => head,
             None => {
                 let mut head = Head::default();
-                head.configure(catalog::current(rows, service)?.as_deref());
+                head.configure(rows, service, catalog::current(rows, service)?.as_deref())?;
                 head
             }
         };

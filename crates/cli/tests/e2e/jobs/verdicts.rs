@@ -49,6 +49,7 @@ export default {
   fetch(request, env, context) {
     const { pathname } = new URL(request.url), attempt = request.headers.get("torpor-attempt");
     if (pathname === "/tick") return new Response("not now", { status: 429, headers: { "retry-after": "3600" } });
+    if (pathname === "/tell") return new Response(env.WORD.padEnd(150, ".") + env.WORD, { status: 400 });
     if (attempt === "1") context.waitUntil(new Promise((done) => setTimeout(done, 20)).then(() => { for (;;); }));
     return new Response("begun");
   },
@@ -120,4 +121,27 @@ fn a_key_runs_once_although_a_change_turns_its_request_into_a_job_or_back() {
     assert_eq!(as_job(cluster.call(0, "capable", "/other")).key("job").send().status, 200);
     deploy(PUBLIC);
     accepted(&as_job(cluster.call(0, "capable", "/other")).key("call"));
+}
+
+#[test]
+fn a_canary_that_alone_takes_jobs_gets_them_all() {
+    let cluster = Cluster::start(1);
+    cluster.deploy("capable", PROBE, "");
+    cluster.manifest("capable", CAPABLE, &format!("{STORE}{PRIVATE}"));
+    cluster.change(&["deploy", "--canary", "10"]);
+    for _ in 0..5 {
+        let id = sent(&cluster, "capable", json!({"body": "kv default increment runs 1"}));
+        assert_eq!(ended(&cluster, "capable", &id)["state"], "done");
+    }
+}
+
+#[test]
+fn the_cause_of_a_failure_shows_no_secret_and_no_start_of_one() {
+    let cluster = with_script("");
+    fs::write(cluster.path("secret"), "sesame-0123456789").unwrap();
+    let mut set = cluster.command(&["secret", "set", "js", "WORD"]);
+    run(set.stdin(File::open(cluster.path("secret")).unwrap())).ok();
+    let job = ended(&cluster, "js", &sent(&cluster, "js", json!({"path": "/tell"})));
+    let cause = job["last"]["detail"].as_str().unwrap();
+    assert!(cause.starts_with("[secret]...") && !cause.contains("ses"), "{cause}");
 }
