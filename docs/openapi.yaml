@@ -1337,6 +1337,7 @@ components:
         cluster: {$ref: "#/components/schemas/Name"}
         removed: {type: array, items: {$ref: "#/components/schemas/Name"}, description: Former members whose certificates are void}
         shut_out: {type: boolean, description: The node has the notice of a recovery that went on without it}
+        reading_copy: {type: boolean, description: "It was recovered only to read it, and has old data"}
         calls_port: {type: integer, minimum: 0}
         domain: {type: string}
     Node:

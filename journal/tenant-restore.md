@@ -1,5 +1,7 @@
 # One tenant comes back by ordinary requests
 
+This is the design of 0.6.0. [A service's life](service-life.md) has replaced its marker and its steps.
+
 ## The problem
 
 An operator who tried 0.5.0 had to restore everybody to a spare cluster and copy one tenant out. The copy fired another tenant's schedule a second time, and secrets came out only by code that printed them.

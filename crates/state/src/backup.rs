@@ -1,16 +1,17 @@
 //! Reading all of a cluster's rows while it serves, and what a new cluster makes of them.
 //!
-//! A backup walks over the hashes from zero, one shard at a time, in three passes:
+//! A backup walks over the hashes from zero, one shard at a time, in four passes:
 //!
 //! 1. **Marks.** Each shard tells the time on its clock.
-//! 2. **Rows.** Each shard gives all its rows, as of one moment.
-//! 3. **Keys.** Each shard gives the keys that had no outcome at its mark.
+//! 2. **Jobs.** Each shard gives the open jobs that [may end without their work](crate::jobs::doubted) in the rows.
+//! 3. **Rows.** Each shard gives all its rows, as of one moment.
+//! 4. **Keys.** Each shard gives the keys that had no outcome at its mark.
 //!
 //! A key and the data that its guest writes lie in different shards, which are read at different
 //! moments. But a key that had ended at its mark has all its writes in the rows, and a key with any write
-//! there is known to the third pass. So all other keys of the second and the third pass are restored as
-//! `lease_lost`. The third alone would not do, as a key of the second may have expired by then.
-//! The third also says how far the log had come, so that a key claimed until then is new once it expires.
+//! there is known to the last pass. So all other keys of the last two passes are restored as `lease_lost`. The last
+//! alone would not do, as a key among the rows may have expired by then.
+//! The last also says how far the log had come, so that a key claimed until then is new once it expires.
 //!
 //! Each page is a query like any other, so it comes from a confirmed leader and holds all that was
 //! acknowledged before it was asked for. For rows, that leader pins its state, and later pages count only
@@ -32,6 +33,7 @@ use crate::disk::{Chunk, GroupWrite, LogEntry, LogPosition, Vote};
 use crate::map::{GroupId, Hash};
 use crate::planted::{Bug, Planted};
 use crate::rows::Space;
+use crate::unsettled::hash_in;
 use crate::{Command, GroupTime, Point, RecoveryCommand, Row, Unsettled};
 
 /// After [`Step::Pause`] and [`Step::Again`]. No leader then stamps an entry with the time of a mark.
@@ -40,6 +42,10 @@ pub const PAUSE: Duration = Duration::from_millis(200);
 /// Begin the keys of the rows for which [`Row::code`] and [`Row::token`] have an answer.
 pub const CODE_ROWS: &[u8] = &[Space::Code as u8];
 pub const TOKEN_ROWS: &[u8] = &[Space::Token as u8];
+/// Begins the keys of the rows that go after all others of their shard.
+pub const AMENDMENTS: &[u8] = &[crate::recovery::UNSETTLED];
+/// No backup takes longer from its marks to its last rows.
+const JOBS_DUE_WITHIN_MS: u64 = 24 * 3600 * 1000;
 
 /// Asks for a page of the shard that holds `start`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,6 +62,7 @@ pub enum Pass {
     Marks,
     Rows,
     Keys { mark: GroupTime },
+    Jobs { due_by_ms: u64 },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -72,6 +79,7 @@ pub enum Content {
     Mark(Mark),
     /// None if the leader has nothing pinned.
     Rows(Option<Chunk>),
+    /// Or jobs, in their pass.
     Keys {
         keys: Unsettled,
         at: Point,
@@ -108,6 +116,8 @@ pub struct Walk {
     parts: Vec<Part>,
     /// The place of the part whose keys are being read, and the point that all its pages have reached.
     keys_read: Option<(usize, Point)>,
+    /// By the starts of their parts: rows that go after those, as the pass of rows has found them.
+    doubted: BTreeMap<Hash, Vec<Row>>,
     planted: Planted,
 }
 
@@ -118,24 +128,26 @@ pub enum Step {
     Again,
     /// The next rows of the shard, and with its last ones the shard itself.
     Rows(Vec<Row>, Option<Part>),
-    /// Rows that go after those of the part with this place. Places never go back.
+    /// Open jobs, from the shard with this hash. [`Walk::amend`] takes them once all is read.
+    Jobs(Hash, Vec<Row>),
+    /// Rows that go after those of the part with this place.
     Amend(usize, Vec<Row>),
 }
 
 impl Walk {
     pub fn new(backup: u64, planted: Planted) -> Walk {
         let cursor = Some(Cursor { backup, start: Hash(0), after: None, pass: Pass::Marks });
-        let (pinned, marks, segments, parts, keys_read) = Default::default();
+        let (pinned, marks, segments, parts, keys_read, doubted) = Default::default();
         let hashes = Hash(0)..=Hash(u64::MAX);
-        Walk { cursor, hashes, pinned, marks, segments, parts, keys_read, planted }
+        Walk { cursor, hashes, pinned, marks, segments, parts, keys_read, doubted, planted }
     }
 
-    /// After the first pass: a walk for the rest of each shard that was marked, so that several can be read at once.
+    /// After the first two passes: a walk for the rest of each shard that was marked, so that several can be read at once.
     /// No lane may begin its keys until all have read their rows. Each counts the places of its parts from zero.
     pub fn lanes(&self) -> impl Iterator<Item = Walk> {
         let cursor =
             self.cursor.as_ref().filter(|it| it.pass == Pass::Rows && self.parts.is_empty());
-        let cursor = cursor.expect("only the marks were read");
+        let cursor = cursor.expect("only marks and jobs were read");
         let ends = self.marks.keys().skip(1).map(|next| Hash(next.0 - 1)).chain([Hash(u64::MAX)]);
         self.marks.iter().zip(ends).map(|((&start, &mark), end)| Walk {
             cursor: Some(Cursor { start, ..cursor.clone() }),
@@ -144,6 +156,23 @@ impl Walk {
             segments: [(start, self.segments[&start])].into(),
             ..Walk::new(cursor.backup, self.planted)
         })
+    }
+
+    pub fn hashes(&self) -> &RangeInclusive<Hash> {
+        &self.hashes
+    }
+
+    /// The rows of a [`Step::Jobs`], by the places of their parts.
+    pub fn amend(&self, jobs: Vec<Row>) -> BTreeMap<usize, Vec<Row>> {
+        let mut by_part = BTreeMap::<_, Vec<_>>::new();
+        for row in jobs {
+            let hash = hash_in(&row.key).expect("it is a job's key");
+            by_part
+                .entry(Part::place_of(self.parts.iter().copied(), hash))
+                .or_default()
+                .push(row.amendment());
+        }
+        by_part
     }
 
     pub fn cursor(&self) -> Option<&Cursor> {
@@ -173,6 +202,7 @@ impl Walk {
                 let chunk = chunk.filter(|it| *range.start() == start && is_pinned(it.position));
                 let Some(Chunk { position, rows, last }) = chunk else {
                     (cursor.after, self.pinned) = (None, None);
+                    self.doubted.remove(&start);
                     return Step::Again;
                 };
                 cursor.after = rows.last().map(|row| row.key.clone());
@@ -182,7 +212,18 @@ impl Walk {
                     self.pass_over(&range);
                 }
                 let Mark { time, unix_ms } = at_hash(&self.marks, start);
-                Step::Rows(rows.into_iter().map(|row| row.backed_up(time, unix_ms)).collect(), part)
+                let after = self.doubted.entry(start).or_default();
+                Step::Rows(
+                    rows.into_iter().map(|row| row.backed_up(time, unix_ms, after)).collect(),
+                    part,
+                )
+            }
+            Content::Keys { keys: jobs, .. } if matches!(cursor.pass, Pass::Jobs { .. }) => {
+                match jobs.next() {
+                    Some(next) => (cursor.start, cursor.after) = (next, jobs.after),
+                    None => _ = self.pass_over(&range),
+                }
+                if jobs.rows.is_empty() { Step::Next } else { Step::Jobs(start, jobs.rows) }
             }
             Content::Keys { keys, at, unix_ms } => {
                 let place = Part::place_of(self.parts.iter().copied(), start);
@@ -202,6 +243,7 @@ impl Walk {
                     keys.rows.into_iter().filter(|_| !self.planted.has(Bug::KeysOfOneMoment));
                 let mut rows = Row::amendments(found, unix_ms);
                 rows.push(at.keys_read());
+                rows.extend(self.doubted.remove(&self.parts[place].start).unwrap_or_default());
                 Step::Amend(place, rows)
             }
         }
@@ -214,7 +256,10 @@ impl Walk {
         let start = next.unwrap_or(*self.hashes.start());
         let pass = match (pass, next) {
             (Pass::Marks, Some(_)) => Some(Pass::Marks),
-            (Pass::Marks, None) | (Pass::Rows, Some(_)) => Some(Pass::Rows),
+            (Pass::Marks, None) | (Pass::Jobs { .. }, Some(_)) => Some(Pass::Jobs {
+                due_by_ms: at_hash(&self.marks, start).unix_ms + JOBS_DUE_WITHIN_MS,
+            }),
+            (Pass::Jobs { .. }, None) | (Pass::Rows, Some(_)) => Some(Pass::Rows),
             (Pass::Rows, None) | (Pass::Keys { .. }, Some(_)) => {
                 Some(Pass::Keys { mark: at_hash(&self.marks, start).time })
             }

@@ -29,7 +29,7 @@ fn key(service: &ServiceId) -> Key {
     Key::new(Space::Once).number(Hash::of_service(service).0).bytes(&name[..24])
 }
 
-fn callers(record: &GenerationRecord) -> impl Iterator<Item = &Limits> {
+pub(crate) fn callers(record: &GenerationRecord) -> impl Iterator<Item = &Limits> {
     let revisions = record.release.iter().flat_map(Release::revisions);
     revisions.filter(|it| !it.capabilities.allowed_services.is_empty()).map(|it| &it.limits)
 }

@@ -39,6 +39,7 @@ impl Query {
             Query::Token { tenant, .. } | Query::Tenant { tenant, .. } => Hash::of_tenant(tenant),
             Query::Time
             | Query::Unsettled { .. }
+            | Query::OpenJobs { .. }
             | Query::Map
             | Query::Step(_)
             | Query::Survey(_)

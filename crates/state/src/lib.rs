@@ -309,6 +309,13 @@ pub enum Query {
     Life {
         service: ServiceId,
     },
+    /// Gets `Unsettled`, as that query does.
+    OpenJobs {
+        after: Option<Bytes>,
+        due_by_ms: u64,
+        bytes_max: usize,
+        at: Point,
+    },
 }
 
 /// What a query found, or what a command left behind.
@@ -677,6 +684,10 @@ pub fn query(rows: &impl Rows, query: &Query) -> Result<ShardResponse, DiskError
         Query::Time => ShardResponse::Time(GroupClock::load(rows)?.now),
         Query::Unsettled { after, mark, bytes_max, at } => {
             ShardResponse::Unsettled(Unsettled::read(rows, after.clone(), *mark, *bytes_max)?, *at)
+        }
+        Query::OpenJobs { after, due_by_ms, bytes_max, at } => {
+            let page = jobs::doubted::read_open(rows, after.clone(), *due_by_ms, *bytes_max)?;
+            ShardResponse::Unsettled(page, *at)
         }
         Query::Growth(change) => change.growth(rows, None)?,
         Query::GrowthWithin(change, quotas) => change.growth_within(rows, quotas, None)?,

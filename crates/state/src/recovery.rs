@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use torpor_model::call::job::JobRequest;
 use torpor_model::domain::Host;
 use torpor_model::tenant::TokenSummary;
 use torpor_model::{Digest, Generation, GenerationRecord, Name, ServiceId};
@@ -15,6 +16,7 @@ use super::spaces::{Description, Restore};
 use super::{GroupTime, LogSegments, home, placement, schedules, tenants, unsettled};
 use crate::disk::LogPosition;
 use crate::domains::{self, Binding, DomainResponse, retirement};
+use crate::jobs::doubted::{self, JobRow};
 use crate::legacy::migration;
 use crate::map::{ClusterMap, Hash};
 use crate::planted::{Bug, Planted};
@@ -24,7 +26,7 @@ use crate::{LastingDeletion, Lifecycle, NewStanding, ShardResponse, Standing};
 const GENERATIONS_SKIPPED_MIN: u64 = 1_000_000;
 /// What `Resume` adds to its time.
 const CLAIMED_AHEAD_MS: u64 = 1000;
-/// In a backup, it comes before the key of a row that amends the ledger. No space has this byte.
+/// In a backup, it comes before the key of a row that amends the ledger or a job. No space has this byte.
 pub(crate) const UNSETTLED: u8 = u8::MAX;
 const SCAN_ROWS: usize = 4096;
 
@@ -194,6 +196,7 @@ pub fn restore_row(
 ) -> Result<(), DiskError> {
     match row.key.strip_prefix(&[UNSETTLED]) {
         Some(key) if unsettled::hash_in(key).is_some_and(|hash| !range.contains(&hash)) => Ok(()),
+        Some(key) if JobRow::of(key).is_some() => doubted::restore(group, key, &row.value),
         Some(key) => unsettled::restore(group, key, &row.value),
         None if stays_behind(&row.key) => Ok(()),
         None => home::inherit_row(row, group, range),
@@ -207,21 +210,41 @@ fn stays_behind(key: &[u8]) -> bool {
 }
 
 impl Row {
-    /// What a backup keeps of a row, if its shard was marked at `mark`, which was `began_ms`.
-    pub(crate) fn backed_up(self, mark: GroupTime, began_ms: u64) -> Row {
-        let doubted = Description::of(&self.key).and_then(|it| match it.restore {
+    /// What a backup keeps of a row, if its shard was marked at `mark`, which was `began_ms`. It may add to the rows
+    /// that go `after` all others.
+    pub(crate) fn backed_up(self, mark: GroupTime, began_ms: u64, after: &mut Vec<Row>) -> Row {
+        let doubted = Description::restore_of(&self.key).and_then(|it| match it {
             Restore::DoubtFirings => schedules::doubt_firings(&self, began_ms),
             Restore::DoubtOutcome => unsettled::doubt_outcome(&self, mark),
-            Restore::Same | Restore::SuspendToken | Restore::WithoutOrders => None,
+            Restore::DoubtJob => {
+                after.extend(doubted::doubt_record(&self, mark).map(Row::amendment));
+                None
+            }
+            Restore::Same
+            | Restore::SealedRequest
+            | Restore::SuspendToken
+            | Restore::WithoutOrders => None,
         });
         Row { value: doubted.unwrap_or(self.value), key: self.key }
+    }
+
+    pub(crate) fn amendment(self) -> Row {
+        Row { key: [&[UNSETTLED], &self.key[..]].concat().into(), ..self }
     }
 
     /// What a backup keeps of a page of unsettled keys, which was read at `unix_ms`.
     pub(crate) fn amendments(keys: impl Iterator<Item = Row>, unix_ms: u64) -> Vec<Row> {
         let time = Row { key: backed_up_key().0.into(), value: rows::encode(&unix_ms).into() };
-        let amendment = |row: Row| Row { key: [&[UNSETTLED], &row.key[..]].concat().into(), ..row };
-        keys.map(amendment).chain([time]).collect()
+        keys.map(Row::amendment).chain([time]).collect()
+    }
+
+    /// Whether it is the request of a job that cannot run without the cluster's key of secrets.
+    pub fn is_sealed_job(&self) -> bool {
+        let opens = || {
+            let service = home::service_named(self.key.get(1 + size_of::<Hash>()..)?)?;
+            rows::decode::<JobRequest>(&self.value).ok()?.open(&service, None).ok()
+        };
+        Description::restore_of(&self.key) == Some(Restore::SealedRequest) && opens().is_none()
     }
 
     /// The token that it is, if any, after its tenant.

@@ -7,6 +7,7 @@ use torpor_model::Generation;
 use torpor_model::activation::ComponentFacts;
 
 use crate::domains::DOMAIN_BYTES;
+use crate::jobs::doubted::JobRow;
 use crate::map::Hash;
 use crate::rows::{self, DiskError, Space};
 
@@ -96,6 +97,10 @@ pub(crate) enum Restore {
     DoubtOutcome,
     /// So does a firing.
     DoubtFirings,
+    /// A job's record. One that has ended since the mark [may lack its work](crate::jobs::doubted).
+    DoubtJob,
+    /// The same row, but only the cluster's key of secrets opens it.
+    SealedRequest,
     /// The token may have been revoked since, so the operator can have it suspended.
     SuspendToken,
     /// The rows of the old cluster's moves and switches stay behind, as the new one gives their names to its own.
@@ -197,6 +202,15 @@ impl Description {
     /// None if the key has no known space.
     pub fn of(key: &[u8]) -> Option<Description> {
         Some(Space::of(*key.first()?)?.describe())
+    }
+
+    /// Jobs lie among their service's values, and are like those in all but this.
+    pub fn restore_of(key: &[u8]) -> Option<Restore> {
+        match JobRow::of(key) {
+            Some((JobRow::Record, _)) => Some(Restore::DoubtJob),
+            Some((JobRow::Request, _)) => Some(Restore::SealedRequest),
+            None => Some(Description::of(key)?.restore),
+        }
     }
 
     pub const fn is_charged(self) -> bool {

@@ -15,7 +15,7 @@ use crate::map::Hash;
 /// Outcomes may be large, so only this many are in memory at once.
 const SCAN_ROWS: usize = 32;
 
-/// A page of the keys that had no outcome yet at some time.
+/// A page of the keys that had no outcome yet at some time, or of the jobs that were open.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Unsettled {
     /// Their records, as they are to be restored.

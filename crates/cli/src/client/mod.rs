@@ -72,6 +72,8 @@ pub struct Health {
     pub removed: Vec<String>,
     #[serde(default)]
     pub shut_out: bool,
+    #[serde(default)]
+    pub reading_copy: bool,
     pub calls_port: u16,
     pub domain: String,
 }
@@ -259,7 +261,8 @@ impl Client {
         for (place, server) in self.servers.iter().cloned().enumerate() {
             probes.spawn(async move { probe(&server, "/readyz").await.map(|it| (place, it)) });
         }
-        let mut best: Result<(bool, u64, usize), _> = Err(Exit::Refused.because("no node answers"));
+        let mut best: Result<(bool, bool, u64, usize), _> =
+            Err(Exit::Refused.because("no node answers"));
         loop {
             let wait = if best.is_ok() { READY_GRACE } else { 2 * PROBE_TIMEOUT };
             let Ok(Some(probe)) = tokio::time::timeout(wait, probes.join_next()).await else {
@@ -270,8 +273,10 @@ impl Client {
             match probe {
                 Ok((place, answer)) => {
                     let failures = self.failures[place].load(Relaxed);
-                    let rank = (!answer.status().is_success(), failures, place);
-                    if matches!(rank, (false, 0, _)) {
+                    // It is ready, at a former member's address, with old data.
+                    let is_copy = parse::<Health>(&answer).is_ok_and(|it| it.reading_copy);
+                    let rank = (is_copy, !answer.status().is_success(), failures, place);
+                    if matches!(rank, (false, false, 0, _)) {
                         return Ok(place);
                     }
                     best = Ok(best.map_or(rank, |it| it.min(rank)));

@@ -2,18 +2,22 @@
 
 mod bucket;
 mod folder;
+mod jobs;
 mod tenant;
 
 use std::fs;
-use std::io::Write;
+use std::io::{Read, Write};
+use std::net::TcpListener;
 use std::path::Path;
+use std::process::Stdio;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use torpor_model::schedule::{ScheduleEvent, ScheduleStatus};
 
 use crate::harness::process::{self, Owned, Signal};
-use crate::harness::{Cluster, HELLO, files_under, run, wait_for, wait_until};
+use crate::harness::{Cluster, HELLO, files_under, raw, run, wait_for, wait_until};
 use crate::key_value::{CAPABLE, STORES, guest};
+use crate::late_orders::read_request;
 use crate::members::wrong_clock;
 
 pub fn deploy_with_secret(cluster: &Cluster) {
@@ -32,6 +36,39 @@ const RESTORE: [&str; 9] =
 
 pub fn restore(cluster: &Cluster, flags: &[&str]) -> crate::harness::Ran {
     cluster.cli(&[&RESTORE, flags].concat())
+}
+
+/// Starts a command whose requests go through `proxy`. That gets each one and a way to the node, and gives
+/// the answer, or none for good.
+fn through_proxy(
+    cluster: &Cluster,
+    arguments: &[&str],
+    mut proxy: impl FnMut(&[u8], &dyn Fn() -> Vec<u8>) -> Option<Vec<u8>> + Send + 'static,
+) -> Owned {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (address, node) =
+        (listener.local_addr().unwrap().to_string(), cluster.file.nodes[0].control.clone());
+    std::thread::spawn(move || {
+        for client in listener.incoming() {
+            let mut client = client.unwrap();
+            let request = read_request(&client);
+            let (line, rest) =
+                request.split_at(request.iter().position(|it| *it == b'\n').unwrap() + 1);
+            let forward = || {
+                let (mut node, mut answer) = (raw::connect(&node), Vec::new());
+                raw::send(&mut node, &[line, b"connection: close\r\n", rest].concat());
+                node.read_to_end(&mut answer).unwrap();
+                answer
+            };
+            match proxy(&request, &forward) {
+                Some(answer) => raw::send(&mut client, &answer),
+                None => return drop(client.read(&mut [0])),
+            }
+        }
+    });
+    let mut command = cluster.command(arguments);
+    command.args(["--server", &address]).env("TORPOR_TOKEN", &cluster.file.token);
+    Owned::spawn(command.stdout(Stdio::null()).stderr(Stdio::null()))
 }
 
 /// Its ticks come every second, and would be fired however late.

@@ -10,14 +10,14 @@ use torpor_model::api::{
 use torpor_model::call::LedgerStatus;
 use torpor_model::limits::PAGE_BYTES_MAX;
 use torpor_model::tenant::{KEY_VALUE_BYTES_DEFAULT, Quota};
-use torpor_model::{CallKey, Cause, Code, Digest, Generation, Problem, ServiceId};
+use torpor_model::{CallKey, Code, Digest, Generation, Problem, ServiceId};
 use torpor_state::map::{ClusterMap, GroupId, Hash, Member, NodeId};
 use torpor_state::placement::PlacementCommand;
 use torpor_state::planted::Bug;
 use torpor_state::{
     self as state, ChangeCommand, Command, DomainResponse, Incarnation, KeyValueCommand, Premise,
-    PruneCommand, Query, Receipt, RestoreOutcome, ShardResponse, Standing, TenantQuery, Token,
-    Undone,
+    PruneCommand, Query, Receipt, RestoreOutcome, ShardResponse, Standing, State, TenantQuery,
+    Token, Undone,
 };
 
 use super::listing::page;
@@ -84,7 +84,6 @@ pub(super) fn ops(request: &ControlRequest, io: &mut Io) -> Vec<(GroupId, Op)> {
             let prune = PruneCommand { service, keep, token, author, unix_ms };
             (hash, Op::Command(Command::Prune(prune), Guard::None))
         }
-        ControlRequest::Service { service } => generations(&service, Generation(u64::MAX), 1),
         ControlRequest::Generation { service, generation } => generations(&service, generation, 1),
         ControlRequest::History { service, after, limit } => {
             let from = after.map_or(u64::MAX, |after| after.0.saturating_sub(1));
@@ -93,7 +92,7 @@ pub(super) fn ops(request: &ControlRequest, io: &mut Io) -> Vec<(GroupId, Op)> {
         ControlRequest::FormerSecrets { service } => {
             (Hash::of_service(&service), Op::Query(Query::FormerSecrets { service }))
         }
-        ControlRequest::Life { service } => {
+        ControlRequest::Service { service } | ControlRequest::Life { service } => {
             (Hash::of_service(&service), Op::Query(Query::Life { service }))
         }
         ControlRequest::UndoWrites { service, kept, begun } => {
@@ -244,6 +243,15 @@ pub(super) fn reply(
             let replicas = map.replicas(map.shard_of(Hash::of_service(service))).to_vec();
             Ok(ControlReply::Component { size_bytes: facts.size_bytes, replicas })
         }
+        (ControlRequest::Service { service }, ShardResponse::Route(route)) => {
+            let route = route.ok_or_else(|| state::not_found(service))?;
+            match route.life.state {
+                State::Deleted => Err(state::not_found(service)),
+                State::Filling(_) => Err(Code::ServiceNotFound
+                    .because(format_args!("{service} is being restored from a backup"))),
+                _ => Ok(ControlReply::Generation(Arc::unwrap_or_clone(route).record.into())),
+            }
+        }
         (ControlRequest::Life { service }, ShardResponse::Route(route)) => route
             .filter(|it| it.life.exists())
             .map(ControlReply::Route)
@@ -302,12 +310,6 @@ fn generations(
     mut records: Vec<torpor_model::GenerationRecord>,
 ) -> Result<ControlReply, Problem> {
     match request {
-        ControlRequest::Service { service } => match records.pop() {
-            Some(live) if live.release.is_some() => Ok(ControlReply::Generation(live.into())),
-            Some(it) if it.cause == Cause::Restore => Err(Code::ServiceNotFound
-                .because(format_args!("{service} is being restored from a backup"))),
-            _ => Err(state::not_found(service)),
-        },
         ControlRequest::Generation { service, generation } => {
             let exact = records.pop().filter(|record| record.generation == *generation);
             exact

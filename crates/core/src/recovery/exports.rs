@@ -34,6 +34,7 @@ impl Io {
         let (after, bytes_max) = (cursor.after, self.config.bounds.chunk_bytes);
         let query = match cursor.pass {
             Pass::Marks => Query::Time,
+            Pass::Jobs { due_by_ms } => Query::OpenJobs { after, due_by_ms, bytes_max, at },
             Pass::Keys { mark } => Query::Unsettled { after, mark, bytes_max, at },
             Pass::Rows => {
                 let is_rival = |it: &(u64, u32)| it.0 != cursor.backup && it.1 < YIELD_TICKS;

@@ -20,6 +20,7 @@ mod prune;
 mod rows;
 mod seed;
 mod source;
+mod spool;
 mod take;
 mod tenant;
 

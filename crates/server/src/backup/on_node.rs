@@ -55,7 +55,7 @@ impl Restoring {
 }
 
 /// Fills a node as its plan says, or `from` a copy of that backup. Returns the backup's number and what the node has
-/// got, or None if it has no plan.
+/// got, or None if it is filled already.
 pub fn restore_node(
     config: &NodeConfig,
     from: Option<Location>,
@@ -64,7 +64,15 @@ pub fn restore_node(
     let Credentials { charter, node, .. } = Credentials::load(&config.credentials, &config.name)?;
     let path = config.data.join(PLAN_FILE);
     let lock = match File::open(&path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+        Err(error) if error.kind() == ErrorKind::NotFound => {
+            ensure!(
+                config.data.join(torpor_store::DATABASE_NAME).try_exists()?,
+                "{} has neither a store nor the {PLAN_FILE} that `torpor cluster restore` wrote: copy that \
+                 folder whole, or start the other nodes and replace this one",
+                config.data.display()
+            );
+            return Ok(None);
+        }
         opened => opened.with_context(|| format!("cannot read {}", path.display()))?,
     };
     if lock.try_lock().is_err() {

@@ -81,6 +81,8 @@ pub struct KeyFit {
     pub guards_outcomes: bool,
     /// Whether any certificate or ACME account opens only with it.
     pub guards_certificates: bool,
+    /// Whether any job does.
+    pub guards_jobs: bool,
 }
 
 impl TenantToken {
@@ -93,6 +95,7 @@ impl TenantToken {
 impl KeyFit {
     fn add(&mut self, row: &Row, key: Option<&SecretKey>) {
         self.guards_certificates |= row.has_private_key();
+        self.guards_jobs = self.guards_jobs || row.is_sealed_job();
         self.guards_outcomes |= row.call().is_some_and(|call| call.request.needs_key());
         let Some((service, record)) = row.generation() else { return };
         let revisions = record.release.iter().flat_map(|release| release.revisions());
@@ -279,10 +282,14 @@ impl Restoring {
     ) -> anyhow::Result<Tally> {
         let files = CodeFiles::new(data);
         files.open()?;
-        let mut tally = Tally::default();
+        let (mut tally, mut counted) = (Tally::default(), std::collections::BTreeSet::new());
         for group in map.groups_of(node).filter(|group| !group.is_root()) {
             let install = |part: Part| part.restore(self.unix_ms, !self.keeps_tokens);
-            self.plant((store, &files), (group, map.range(group)), install, &mut tally)?;
+            let (range, rows) = (map.range(group), tally.rows);
+            // A shard of the backup may have been cut into several groups.
+            let is_counted = !counted.insert(Part::place_of(self.parts(), *range.start()));
+            self.plant((store, &files), (group, range), install, &mut tally)?;
+            tally.rows = if is_counted { rows } else { tally.rows };
             progress(tally);
         }
         Ok(tally)

@@ -1,17 +1,22 @@
 //! What a backup asks of a cluster, as a client of any node.
 
+use std::collections::BTreeMap;
 use std::fmt;
+use std::ops::Range;
+use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use torpor_model::{Digest, Name};
 use torpor_packs::Record;
+use torpor_state::Row;
 use torpor_state::backup::{PAUSE, Page, Pass, Step, Walk};
 use torpor_state::map::{Hash, RecoveryEpoch};
 
 use super::Manifest;
 use super::format::REQUESTS;
+use super::spool::Spool;
 use crate::setup::token;
 
 const ROWS_PATH: &str = "/v1/cluster/backup/rows";
@@ -78,10 +83,14 @@ impl fmt::Display for Unsent {
 pub(super) struct Reading {
     walk: Walk,
     recovery_epoch: RecoveryEpoch,
+    jobs: Arc<Spool>,
+    /// The pages of those that have yet to amend their parts, and what is left of the last one.
+    job_pages: Range<usize>,
+    amendments: BTreeMap<usize, Vec<Row>>,
 }
 
 impl Reading {
-    /// Marks all shards, so that rows come next. The manifest has no shards and no number yet.
+    /// Marks all shards and reads their open jobs, so that rows come next. The manifest has no shards and no number yet.
     pub async fn begin(
         started_unix_ms: u64,
         post: &impl Post,
@@ -90,11 +99,16 @@ impl Reading {
         let id = walk.cursor().expect("it has not begun").backup;
         let RowsAnswer { cluster, domain, engine, page, recovery_epoch, key } =
             ask_rows(&walk, post).await?;
-        let mut reading = Reading { walk, recovery_epoch };
-        let mut step = reading.walk.take(page).context(RECOVERED)?;
-        while matches!(step, Step::Next) {
-            step = reading.step(post).await?;
+        let ((jobs, job_pages, amendments), mut spool) = (Default::default(), Spool::default());
+        let mut reading = Reading { walk, recovery_epoch, jobs, job_pages, amendments };
+        reading.walk.take(page).context(RECOVERED)?;
+        while !reading.has_rows_left() {
+            if let Step::Jobs(shard, rows) = reading.step(post).await? {
+                spool.push(shard, &rows)?;
+            }
         }
+        (reading.job_pages, reading.jobs) =
+            (spool.pages_within(reading.walk.hashes()), spool.into());
         tokio::time::sleep(PAUSE).await;
         let manifest = Manifest {
             cluster,
@@ -114,7 +128,11 @@ impl Reading {
 
     /// See [`Walk::lanes`].
     pub fn lanes(&self) -> Vec<Reading> {
-        self.walk.lanes().map(|walk| Reading { walk, ..*self }).collect()
+        let lane = |walk: Walk| {
+            let (job_pages, jobs) = (self.jobs.pages_within(walk.hashes()), self.jobs.clone());
+            Reading { walk, jobs, job_pages, amendments: BTreeMap::new(), ..*self }
+        };
+        self.walk.lanes().map(lane).collect()
     }
 
     pub fn has_rows_left(&self) -> bool {
@@ -122,10 +140,18 @@ impl Reading {
     }
 
     pub fn is_done(&self) -> bool {
-        self.walk.cursor().is_none()
+        self.walk.cursor().is_none() && self.job_pages.is_empty() && self.amendments.is_empty()
     }
 
     pub async fn step(&mut self, post: &impl Post) -> anyhow::Result<Step> {
+        if self.walk.cursor().is_none() {
+            if self.amendments.is_empty() {
+                let page = self.job_pages.next().expect("it is not done");
+                self.amendments = self.walk.amend(self.jobs.page(page)?);
+            }
+            let (place, rows) = self.amendments.pop_first().expect("no page is empty");
+            return Ok(Step::Amend(place, rows));
+        }
         let RowsAnswer { page, recovery_epoch, .. } = ask_rows(&self.walk, post).await?;
         ensure!(recovery_epoch == self.recovery_epoch, RECOVERED);
         self.walk.take(page).context(RECOVERED)

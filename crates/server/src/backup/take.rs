@@ -138,7 +138,7 @@ async fn copy_rows(
     bail!(RESTLESS)
 }
 
-/// Adds the keys that were under way during the backup to the files of their shards.
+/// Adds the keys and the jobs that were under way during the backup to the files of their shards.
 async fn amend(
     dir: &Path,
     manifest: &mut Manifest,

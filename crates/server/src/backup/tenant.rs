@@ -16,7 +16,7 @@ use torpor_model::tenant::{Quotas, TenantState};
 use torpor_model::{Digest, Name, Revision, ServiceId};
 use torpor_packs::Record;
 use torpor_state::backup::tenant::{DataReader, Excerpt, Saved, SavedService};
-use torpor_state::{GroupTime, Point};
+use torpor_state::{GroupTime, Point, Row};
 
 use super::fill::FormerValues;
 use super::plant::Items;
@@ -254,13 +254,24 @@ impl Data<'_> {
 impl SavedShard<'_> {
     pub fn data(&self, cluster: Cluster) -> anyhow::Result<Data<'_>> {
         let mut reader = DataReader::new(self.now);
-        let piece = move |row: anyhow::Result<torpor_state::Row>| {
+        let place_of = |key: &[u8]| self.data.partition_point(|it| it[..] <= *key) - 1;
+        let doubted = Vec::from_iter(self.services.iter().map(SavedService::doubted_jobs));
+        for row in self.backup.rows(self.place, Some(&doubted)) {
             let row = row?;
-            let place = self.data.partition_point(|it| *it <= row.key) - 1;
-            Ok(reader.read(&self.data[place], row)?.map(|piece| (place, piece)))
+            reader.doubt(&self.services[place_of(&row.key[1..])], row)?;
+        }
+        let read = move |row: Option<anyhow::Result<Row>>| {
+            let row = row.transpose()?;
+            let missed = reader.missed(row.as_ref().map(|it| &it.key)).into_iter();
+            let mut pieces = Vec::from_iter(missed.map(|(key, job)| (place_of(&key), job)));
+            if let Some(row) = row {
+                let place = place_of(&row.key);
+                pieces.extend(reader.read(&self.data[place], row)?.map(|piece| (place, piece)));
+            }
+            Ok(pieces)
         };
-        let rows = self.backup.rows(self.place, Some(&self.data));
-        let pieces: Items<_> = Box::new(rows.map(piece).filter_map(Result::transpose));
+        let rows = self.backup.rows(self.place, Some(&self.data)).map(Some).chain([None]);
+        let pieces: Items<_> = Box::new(flattened(rows.map(read)));
         let key = self.backup.key()?;
         Ok(Data { shard: self, pieces: pieces.peekable(), key, cluster, shut_jobs: 0 })
     }

@@ -245,7 +245,11 @@ fn tenant_of(read: &Read) -> Option<&Name> {
         | Query::Tenant { tenant, .. }
         | Query::Challenge { tenant, .. }
         | Query::Holds { tenant, .. } => Some(tenant),
-        Query::Page(_) | Query::Step(_) | Query::Time | Query::Unsettled { .. } => None,
+        Query::Page(_)
+        | Query::Step(_)
+        | Query::Time
+        | Query::Unsettled { .. }
+        | Query::OpenJobs { .. } => None,
         Query::Name(_) | Query::Certificates(_) => Some(&HOST_NAMES),
         // Anybody can name a tenant in a token, and must not fill its line that way.
         Query::Token { .. }

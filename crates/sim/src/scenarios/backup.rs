@@ -44,6 +44,7 @@ pub struct Backup {
     /// The keys sent meanwhile, whose guests write those keys into their services' data.
     signers: Vec<(ServiceId, CallKey)>,
     reading: Vec<Row>,
+    jobs: Vec<Row>,
     shards: Vec<(Part, Vec<Row>)>,
 }
 
@@ -64,9 +65,9 @@ pub fn plan(world: &mut World, span: std::time::Duration) -> Taking {
         let decided = world.clients.keys.iter().filter(|(_, decided)| **decided);
         let decided = decided.map(|(key, _)| key.clone()).collect();
         let (walk, started) = (Walk::new(world.next_id(), world.plan.planted), world.now);
-        let (signers, reading, shards) = Default::default();
+        let (signers, reading, jobs, shards) = Default::default();
         *shared.borrow_mut() =
-            Some(Backup { walk, started, ended: started, decided, signers, reading, shards });
+            Some(Backup { walk, started, ended: started, decided, signers, reading, jobs, shards });
         sign(world, shared.clone());
         ask_page(world, shared);
     });
@@ -120,6 +121,7 @@ fn ask_page(world: &mut World, taking: Taking) {
         let pause = if matches!(step, Step::Pause) { PAUSE } else { ms(0) };
         match step {
             Step::Next | Step::Pause => {}
+            Step::Jobs(_, rows) => backup.jobs.extend(rows),
             Step::Amend(place, rows) => backup.shards[place].1.extend(rows),
             Step::Again => {
                 world.reach(Rare::BackupReadAgain);
@@ -148,7 +150,11 @@ fn has_no_majority_of_clocks(world: &World) -> bool {
 
 pub fn finish(world: &mut World, taking: &Taking) -> Script<Backup> {
     let done = |_: &mut World| taking.borrow_mut().take_if(|it| it.walk.cursor().is_none());
-    world.wait_for("the backup", secs(120), done)
+    let mut backup = world.wait_for("the backup", secs(120), done)?;
+    for (place, rows) in backup.walk.amend(std::mem::take(&mut backup.jobs)) {
+        backup.shards[place].1.extend(rows);
+    }
+    Ok(backup)
 }
 
 impl Backup {

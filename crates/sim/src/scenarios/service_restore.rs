@@ -90,6 +90,8 @@ fn take_back_a_keys_write(world: &mut World, shared: &Shared) -> Script {
         };
         let begun = route.life.filling(&service, route.life.floor).expect("it has no rival").begun;
         ask(world, ControlRequest::UndoWrites { service: service.clone(), kept, begun })?;
+        // It has replaced the history too.
+        world.clients.resumed_at.insert(service.clone(), route.life.floor);
         let request = world.keyed_change(service.clone(), shared.finish(route.life.floor));
         ask(world, request).map(|_| begun)
     };

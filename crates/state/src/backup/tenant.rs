@@ -13,14 +13,15 @@ use torpor_model::{Generation, Name, Release, ServiceId};
 
 use crate::data_account::Account;
 use crate::disk::LogPosition;
-use crate::jobs::saved::OpenJobs;
+use crate::jobs::doubted::{JobRow, calls_others};
+use crate::jobs::saved::JobReader;
 use crate::recovery::UNSETTLED;
 use crate::rows::{self, DiskError, Key, Row, Rows, Space};
 use crate::spaces::Layout;
 use crate::unsettled::lost_in_backup;
 use crate::{
     CallRecord, GroupClock, GroupTime, Life, LogSegments, Point, SavedOutcome, Standing, State,
-    catalog, jobs, key_value, secrets,
+    catalog, key_value, secrets,
 };
 
 /// Some rows of one shard.
@@ -33,6 +34,7 @@ pub struct SavedService {
     /// None if it was being restored, and so has only a part of its data.
     pub release: Option<Release>,
     pub is_held: bool,
+    calls_others: bool,
     pub domains: Vec<Host>,
     /// Of the secrets that had left its history.
     pub former_secrets: Fingerprints,
@@ -50,10 +52,9 @@ pub enum Saved {
 
 /// Puts together the pieces that take several rows.
 pub struct DataReader {
-    now: GroupTime,
     /// By the rows of their values, which have yet to come. A service's expiries lie before all of its stores.
     expiries: BTreeMap<Vec<u8>, u64>,
-    jobs: OpenJobs,
+    jobs: JobReader,
 }
 
 impl FromIterator<Row> for Excerpt {
@@ -123,6 +124,7 @@ impl Excerpt {
             generation: current.generation,
             release: current.release.clone().filter(|_| !matches!(life.state, State::Filling(_))),
             is_held: life.is_held,
+            calls_others: calls_others(&current),
             domains: Vec::new(),
             former_secrets: secrets::former(self, &id)?,
             replaced_secrets: replaced.map(|(name, it)| (name.clone(), it.clone())).collect(),
@@ -151,21 +153,47 @@ impl Excerpt {
     }
 }
 
+impl SavedService {
+    /// Begins the rows that [`DataReader::doubt`] takes.
+    pub fn doubted_jobs(&self) -> Bytes {
+        [&[UNSETTLED], &self.data[..]].concat().into()
+    }
+}
+
 impl DataReader {
     /// For a shard whose clock showed `now`.
     pub fn new(now: GroupTime) -> DataReader {
-        DataReader { now, expiries: BTreeMap::new(), jobs: OpenJobs::default() }
+        DataReader { expiries: BTreeMap::new(), jobs: JobReader::new(now) }
+    }
+
+    /// Takes all such rows before any of the data.
+    pub fn doubt(&mut self, service: &SavedService, row: Row) -> Result<(), DiskError> {
+        let open: Option<SavedJob> = rows::decode(&row.value)?;
+        if open.is_some() || service.calls_others {
+            let instead = self.jobs.doubted.entry(row.key.slice(1..)).or_default();
+            *instead = open.or(instead.take());
+        }
+        Ok(())
+    }
+
+    /// The doubted jobs that have left no record before this key, or before the end, each after its record's key.
+    pub fn missed(&mut self, key: Option<&Bytes>) -> Vec<(Bytes, Saved)> {
+        let mut missed = Vec::new();
+        while let Some(first) = self.jobs.doubted.first_entry()
+            && key.is_none_or(|key| first.key() < key)
+        {
+            let (key, open) = first.remove_entry();
+            missed.extend(open.map(|it| (key, Saved::Job(it.into()))));
+        }
+        missed
     }
 
     /// Takes each row under a service's `data` in turn.
     pub fn read(&mut self, data: &Bytes, row: Row) -> Result<Option<Saved>, DiskError> {
-        let names = &row.key[data.len()..];
-        if let Some([0, name @ ..]) = names.strip_prefix(jobs::STORE.as_bytes()) {
-            return Ok(self
-                .jobs
-                .read((name, &row.value), self.now)?
-                .map(|it| Saved::Job(it.into())));
+        if let Some(kind) = JobRow::of(&row.key) {
+            return Ok(self.jobs.read(kind, &row)?.map(|it| Saved::Job(it.into())));
         }
+        let names = &row.key[data.len()..];
         // No store can have such a name.
         if names.starts_with(b"#") {
             self.expiries.extend(key_value::expiry_in(&row, data)?);

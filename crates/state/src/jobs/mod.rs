@@ -14,6 +14,7 @@
 //! An attempt counts from its claim, and is given back only on proof that no guest started. So no leader needs to
 //! know what an earlier one did.
 
+pub(crate) mod doubted;
 mod index;
 mod operations;
 mod queue;
@@ -29,7 +30,6 @@ use torpor_model::{Generation, GenerationRecord, ServiceId};
 pub use self::index::{IndexPage, IndexPlace};
 pub(crate) use self::index::{first as first_indexed, page as index_page};
 pub(crate) use self::operations::{growth_bytes_max, read, write};
-pub(crate) use self::queue::STORE;
 use self::queue::{Head, Queue, Time};
 pub use self::ticks::FailedTick;
 pub use self::verdict::Verdict;

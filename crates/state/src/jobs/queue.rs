@@ -25,7 +25,7 @@ use crate::timing::max_elapsed;
 use crate::{GroupTime, Life, Token, catalog};
 
 /// No manifest can grant a store of this name.
-pub(crate) const STORE: &str = "#jobs";
+pub(super) const STORE: &str = "#jobs";
 const METHOD_BYTES_MAX: usize = 16;
 /// A job's record and its row in a lane, apart from its path and its key.
 pub(super) const RECORD_BYTES: u64 = 2 * ROW_OVERHEAD_BYTES + 96;
@@ -143,6 +143,10 @@ impl Lane {
 
     fn is_numbered(self) -> bool {
         matches!(self, Lane::Ready | Lane::Running)
+    }
+
+    pub fn is_done(self) -> bool {
+        self.state() == JobState::Done
     }
 
     pub fn state(self) -> JobState {
@@ -354,11 +358,11 @@ impl<'a> Queue<'a> {
         Ok(prospect)
     }
 
-    fn record_key(&self, id: JobId) -> Key {
+    pub fn record_key(&self, id: JobId) -> Key {
         self.store.clone().bytes(b"j").bytes(&id.0)
     }
 
-    fn request_key(&self, id: JobId) -> Key {
+    pub fn request_key(&self, id: JobId) -> Key {
         self.store.clone().bytes(b"r").bytes(&id.0)
     }
 
@@ -496,14 +500,24 @@ impl<'a> Queue<'a> {
                 if self.head.expiry(lane, place.time) > self.time.group {
                     break;
                 }
-                let bytes = self.listed_job(rows, id)?.record_bytes();
-                self.account.bytes -= bytes;
-                self.head.ended_bytes -= bytes;
-                self.leave(rows, lane, place)?;
-                rows.delete(&self.record_key(id).0)?;
+                let job = self.listed_job(rows, id)?;
+                self.forget(rows, id, &job)?;
             }
         }
         Ok(())
+    }
+
+    /// Drops the record of a job that has ended.
+    pub fn forget(
+        &mut self,
+        rows: &mut impl RowsMut,
+        id: JobId,
+        job: &Job,
+    ) -> Result<(), DiskError> {
+        self.account.bytes -= job.record_bytes();
+        self.head.ended_bytes -= job.record_bytes();
+        self.leave(rows, job.lane, job.place)?;
+        rows.delete(&self.record_key(id).0)
     }
 
     fn join(

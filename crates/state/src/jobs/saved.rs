@@ -3,51 +3,58 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use bytes::Bytes;
 use torpor_model::call::job::{JobId, JobRest, JobState, JobStatus, SavedJob};
 
+use super::doubted::JobRow;
 use super::queue::{Job, Lane, Place, Queue};
 use crate::GroupTime;
-use crate::rows::{self, DiskError, RowsMut, Stop};
+use crate::rows::{self, DiskError, Row, RowsMut, Stop};
 
-/// The jobs whose requests have yet to come. Those lie after all records.
-#[derive(Default)]
-pub(crate) struct OpenJobs(BTreeMap<JobId, Job>);
+/// Puts the jobs of a shard together from their rows, which come in the order of their keys.
+pub(crate) struct JobReader {
+    /// The time on the shard's clock.
+    pub now: GroupTime,
+    /// By the keys of their records: jobs that are not to count as done, with what is to take their place.
+    pub doubted: BTreeMap<Bytes, Option<SavedJob>>,
+    /// Those whose requests have yet to come.
+    open: BTreeMap<JobId, Job>,
+}
 
-impl OpenJobs {
-    /// Takes each row of a service's jobs in turn. `name` is its key after the store's, and `now` the backup's time.
+impl JobReader {
+    pub fn new(now: GroupTime) -> JobReader {
+        JobReader { now, doubted: BTreeMap::new(), open: BTreeMap::new() }
+    }
+
     pub fn read(
         &mut self,
-        (name, value): (&[u8], &[u8]),
-        now: GroupTime,
+        (kind, id): (JobRow, JobId),
+        row: &Row,
     ) -> Result<Option<SavedJob>, DiskError> {
-        let Some((kind, Ok(id))) = name.split_first().map(|(kind, id)| (*kind, id.try_into()))
-        else {
-            return Ok(None);
-        };
-        let id = JobId(id);
-        let (mut job, rest) = match kind {
-            b'j' => {
-                let job: Job = rows::decode(value)?;
-                let left = Duration::from_millis(job.place.time.saturating_sub(now.0));
-                match job.lane {
-                    // Nothing depends on its record.
-                    Lane::Done => return Ok(None),
-                    Lane::DoneWithKey | Lane::Cancelled => (job, JobRest::KeptFor(left)),
-                    _ => return Ok(self.0.insert(id, job).and(None)),
-                }
-            }
-            b'r' if let Some(job) = self.0.remove(&id) => {
-                (job, JobRest::Request(rows::decode(value)?))
-            }
-            _ => return Ok(None),
-        };
-        // Only a part of the attempt's writes may be there.
-        if job.lane == Lane::Running {
-            (job.lane, job.attempts) = (Lane::Ready, job.attempts - 1);
+        if kind == JobRow::Request {
+            let request = JobRest::Request(rows::decode(&row.value)?);
+            return Ok(self.open.remove(&id).map(|job| of(id, job, request)));
         }
-        let (attempts_before, key) = (job.attempts_before, job.key.take());
-        Ok(Some(SavedJob { status: job.status(id), attempts_before, key, rest }))
+        let (job, doubted): (Job, _) = (rows::decode(&row.value)?, self.doubted.remove(&row.key));
+        let left =
+            JobRest::KeptFor(Duration::from_millis(job.place.time.saturating_sub(self.now.0)));
+        Ok(match (job.lane, doubted) {
+            (Lane::Done | Lane::DoneWithKey, Some(instead)) => instead,
+            // Nothing depends on its record.
+            (Lane::Done, None) => None,
+            (Lane::DoneWithKey | Lane::Cancelled, _) => Some(of(id, job, left)),
+            _ => self.open.insert(id, job).and(None),
+        })
     }
+}
+
+pub(super) fn of(id: JobId, mut job: Job, rest: JobRest) -> SavedJob {
+    // Only a part of the attempt's writes may be there.
+    if job.lane == Lane::Running {
+        (job.lane, job.attempts) = (Lane::Ready, job.attempts - 1);
+    }
+    let (attempts_before, key) = (job.attempts_before, job.key.take());
+    SavedJob { status: job.status(id), attempts_before, key, rest }
 }
 
 /// Decides everything before it changes a row. A job that is there already stays as it is.

@@ -1,4 +1,4 @@
-//! When a dead job runs again, once its owner has retried it.
+//! When a job runs again: a dead one once its owner has retried it, and one that is done after a restore.
 
 use torpor_model::call::job::{AttemptResult, JobCall, JobId, JobOp, JobRequest, NewJob};
 use torpor_model::key_value::{KeyValueCall, KeyValueOp};
@@ -57,5 +57,52 @@ fn a_retry_waits_just_while_the_last_attempt_may_still_act() {
             let starts = [10_001, 12_000, 12_500].map(|ms| group.visit_jobs(None, ms).is_some());
             assert_eq!(starts, [!may_still_act, false, may_still_act]);
         }
+    }
+}
+
+#[test]
+fn a_restore_opens_the_jobs_that_have_ended_since_a_backup_read_them() {
+    for (callees, bytes_max, expected) in [(1, 1, 40), (1, 1 << 20, 40), (0, 1, 0)] {
+        let (mut group, mut revision) = (Group::default(), Revision::of(Digest::of(b"app")));
+        revision.jobs = Some(Default::default());
+        revision.capabilities.allowed_services = vec![service("other").service; callees];
+        group.upload("s", "app", 0);
+        group.change(Change::Deploy { revision, percent: 100 }).unwrap();
+        for number in 0..40 {
+            let (id, request) =
+                (JobId([number; 16]), JobRequest::of_tick(&service("s"), "", "/", 0));
+            let job = NewJob { id, request, delay_ms: 0, attempts: 1, backlog: 99, key: None };
+            group.write_job(JobOp::Send(job.into()), 9000);
+        }
+        let stored = crate::key_value::stored_bytes(&group, &service("s")).unwrap();
+        let (mut open, mut after) = (Vec::new(), None);
+        loop {
+            let page = crate::jobs::doubted::read_open(&group, after, 9000, bytes_max).unwrap();
+            after = page.after;
+            open.extend(page.rows);
+            if after.is_none() {
+                break;
+            }
+        }
+        assert_eq!(open.len(), expected);
+        // Some keep their records, and the last is still open.
+        for number in 0..39 {
+            let claim = group.visit_jobs(None, 9000).unwrap();
+            let result =
+                AttemptResult { status: 200, code: None, detail: String::new(), generation: None };
+            let ended =
+                vec![Ended { id: JobId([number; 16]), claim, verdict: Verdict::Done(result) }];
+            group.time = GroupTime(if number < 20 { 0 } else { DAY_MS });
+            let visits = vec![Visit { ended, ..Visit::of(service("s")) }];
+            group.run(Command::Jobs(JobsCommand { unix_ms: 9000, visits }));
+        }
+        for row in open {
+            restore_row(&row.amendment(), &mut group, &(Hash(0)..=Hash(u64::MAX))).unwrap();
+        }
+        let is_whole = crate::key_value::stored_bytes(&group, &service("s")).unwrap() == stored;
+        let visits = vec![Visit::of(service("s"))];
+        let applied = group.apply(Command::Jobs(JobsCommand { unix_ms: 9000, visits }));
+        let due = applied.jobs.unwrap().prospects[0].1.due;
+        assert_eq!((due, is_whole), (expected.max(1) as u64, callees > 0));
     }
 }

@@ -41,7 +41,7 @@ fn a_key_that_ends_during_a_backup_is_lost_even_if_it_expires_before_the_last_pa
     assert_eq!(keys.len(), 1);
 
     let mut restored = Group::default();
-    let rows = rows.into_iter().map(|row| row.backed_up(mark, 0));
+    let rows = rows.into_iter().map(|row| row.backed_up(mark, 0, &mut Vec::new()));
     for row in rows.chain(Row::amendments(keys.into_iter(), 0)) {
         restore_row(&row, &mut restored, &(Hash(0)..=Hash(u64::MAX))).unwrap();
     }
@@ -64,7 +64,7 @@ fn a_restored_tenant_is_charged_the_same_whichever_pass_found_its_key() {
     let keys = Unsettled::read(&group, None, mark, usize::MAX).unwrap().rows;
     let charged = |rows: Vec<Row>| {
         let (mut restored, amendments) = (Group::default(), keys.iter().cloned());
-        let rows = rows.into_iter().map(|row| row.backed_up(mark, 0));
+        let rows = rows.into_iter().map(|row| row.backed_up(mark, 0, &mut Vec::new()));
         for row in rows.chain(Row::amendments(amendments, 0)) {
             restore_row(&row, &mut restored, &(Hash(0)..=Hash(u64::MAX))).unwrap();
         }

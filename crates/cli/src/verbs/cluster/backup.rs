@@ -108,6 +108,11 @@ impl Backups<'_> {
                 }
             }
             tokio::time::sleep_until(next.into()).await;
+            // Members and tokens change.
+            match self.settings.client() {
+                Ok(client) => self.client = client,
+                Err(error) => output::progress(format_args!("warning: {error:#}")),
+            }
         }
     }
 

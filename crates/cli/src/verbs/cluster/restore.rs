@@ -74,9 +74,9 @@ pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()
         return list(&backup, settings);
     }
     let Arguments { members, out, data, nodes, check, key, listening, sizing, .. } = arguments;
-    if backup.is_bucket() && key.is_none() && !check {
+    if backup.is_bucket() && key.is_none() {
         let risk = "only the key of secrets shows that nobody has altered a bucket's backup";
-        if !arguments.key_is_lost {
+        if !(arguments.key_is_lost || check) {
             bail!(Exit::Usage.because(format_args!("{risk}: {KEY_ADVICE}")));
         }
         output::progress(format_args!("warning: {risk}"));
@@ -217,6 +217,7 @@ fn do_without_key(fit: KeyFit) -> Result<(), Stop> {
     let need = match fit.locked {
         Some(service) => format!("{service} has secrets"),
         None if fit.guards_certificates => "the keys of certificates are sealed".into(),
+        None if fit.guards_jobs => "the headers of waiting jobs are sealed".into(),
         None if fit.guards_outcomes => {
             "some outcomes are replayed only with the key of secrets".into()
         }

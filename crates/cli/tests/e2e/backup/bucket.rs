@@ -290,6 +290,8 @@ enum Fault {
     Forgets,
     /// It finds nothing under a path that has this.
     Hides(&'static str),
+    /// It lists the objects under a path that has this, but has moved them to an archive.
+    Archives(&'static str),
     /// It makes the fault [`Fault::HasManifest`], and keeps the next manifest for as long as that lasts.
     AwaitsManifest,
     HasManifest,
@@ -321,6 +323,11 @@ fn proxy(s3: &S3) -> (String, Arc<Mutex<Fault>>) {
         }
         match fault {
             Fault::Hides(it) if first_line.contains(it) => answer = mock("404 Not Found").into(),
+            Fault::Archives(it) if first_line.starts_with("GET") && first_line.contains(it) => {
+                let body = "<Error><Code>InvalidObjectState</Code></Error>";
+                let head = format!("connection: close\r\ncontent-length: {}", body.len());
+                answer = format!("HTTP/1.1 403 Forbidden\r\n{head}\r\n\r\n{body}").into();
+            }
             Fault::Full if is_put => answer = mock("507 Insufficient Storage").into(),
             Fault::Forgets if is_put => answer = mock("200 OK").into(),
             Fault::Silent => _ = client.read(&mut [0]),
@@ -374,6 +381,48 @@ fn a_bucket_that_is_full_silent_or_forgetful_gets_no_backup_until_it_is_well() {
     for number in numbers(&cluster, &s3) {
         check(&cluster, &s3, &["--number", &number.to_string()]).ok();
     }
+}
+
+#[test]
+#[ignore = "needs SeaweedFS"]
+fn no_new_backup_names_an_object_that_a_rule_has_archived() {
+    let (cluster, s3) = (Cluster::start(1), S3::start());
+    cluster.deploy_hello("one");
+    let (address, fault) = proxy(&s3);
+    let mut follower = Follower::start(&cluster, &s3, &address);
+    (0..2).for_each(|_| _ = follower.next());
+    *fault.lock().unwrap() = Fault::Archives("/data/1-");
+    // The last of these has begun since.
+    let last = numbers(&cluster, &s3).pop().unwrap() + 2;
+    while follower.next()["number"].as_u64() < Some(last) {}
+    assert!(follower.process.stop(Signal::INT).success());
+    let mut check = s3.command(&cluster, &["cluster", "restore", BUCKET, "--check"]);
+    let checked = run(check.env("AWS_ENDPOINT_URL", format!("http://{address}")));
+    assert!(checked.stderr.contains("warning: only the key of secrets shows"), "{checked:?}");
+    checked.ok();
+}
+
+#[test]
+#[ignore = "needs SeaweedFS"]
+fn a_node_tells_the_backups_rows_and_is_not_taken_for_filled_without_its_plan() {
+    let (cluster, s3) = (Cluster::start(1), S3::start());
+    cluster.deploy_hello("one");
+    let rows =
+        s3.cli(&cluster, &["cluster", "backup", "s3://kept/p", "--json"]).json()["read"]["rows"]
+            .take();
+    let found = ["cluster", "restore", "s3://kept/p", "--key", ".torpor", "--out", "new"];
+    let members = ["n1=127.0.0.1:3000", "n2=127.0.0.1:3010", "n3=127.0.0.1:3020"];
+    s3.cli(&cluster, &[&found[..], &members].concat()).ok();
+    let fill = |node: &str| {
+        s3.cli(
+            &cluster,
+            &["node", "restore", "--json", "--config", &format!("new/{node}/node.toml")],
+        )
+    };
+    assert_eq!(fill("n1").json()["read"]["rows"], rows);
+    assert!(fill("n1").json()["number"].is_null());
+    fs::remove_dir_all(cluster.path("new/n2/data")).unwrap();
+    fill("n2").fails(1, "neither a store nor");
 }
 
 fn back_up_through(cluster: &Cluster, s3: &S3, proxy: &str, flags: &[&str]) -> Command {

@@ -3,17 +3,13 @@
 mod rivals;
 mod work;
 
-use std::io::Read;
-use std::net::TcpListener;
-use std::process::Stdio;
 use std::sync::mpsc;
 
 use serde_json::{Value, json};
 
 use super::*;
 use crate::harness::process::{Owned, Signal};
-use crate::harness::{Ask, Ran, S3, raw, wait_for};
-use crate::late_orders::read_request;
+use crate::harness::{Ask, Ran, S3, wait_for};
 
 fn restore(cluster: &Cluster, flags: &[&str]) -> Ran {
     cluster.cli(&[&["tenant", "restore", "saved", "default", "--json"], flags].concat())
@@ -201,52 +197,19 @@ fn a_canary_that_cannot_deploy_leaves_the_stable_revision_serving() {
     assert_eq!(guest(&cluster, 0, "app", "kv default get k"), "saved");
 }
 
-/// Starts a restore whose requests go through `proxy`. That gets each one's first line and a way to the node, and gives
-/// the answer, or none for good.
-fn through_proxy(
-    cluster: &Cluster,
-    flags: &[&str],
-    mut proxy: impl FnMut(&str, &dyn Fn() -> Vec<u8>) -> Option<Vec<u8>> + Send + 'static,
-) -> Owned {
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let (address, node) =
-        (listener.local_addr().unwrap().to_string(), cluster.file.nodes[0].control.clone());
-    std::thread::spawn(move || {
-        for client in listener.incoming() {
-            let mut client = client.unwrap();
-            let request = read_request(&client);
-            let (line, rest) =
-                request.split_at(request.iter().position(|it| *it == b'\n').unwrap() + 1);
-            let forward = || {
-                let (mut node, mut answer) = (raw::connect(&node), Vec::new());
-                raw::send(&mut node, &[line, b"connection: close\r\n", rest].concat());
-                node.read_to_end(&mut answer).unwrap();
-                answer
-            };
-            match proxy(str::from_utf8(line).unwrap(), &forward) {
-                Some(answer) => raw::send(&mut client, &answer),
-                None => return drop(client.read(&mut [0])),
-            }
-        }
-    });
-    let mut command = cluster.command(&["tenant", "restore", "saved", "default"]);
-    command.args(flags).args(["--server", &address]).env("TORPOR_TOKEN", &cluster.file.token);
-    Owned::spawn(command.stdout(Stdio::null()).stderr(Stdio::null()))
-}
-
 /// Replaces `app`, and kills the command once the node has answered so many of its changes. Returns whether it had
 /// not ended by then.
 fn is_killed_after(cluster: &Cluster, mut changes: usize) -> bool {
     let (stopped, has_stopped) = mpsc::sync_channel(1);
-    let mut command =
-        through_proxy(cluster, &["--service", "app", "--replace"], move |line, forward| {
-            let answer = forward();
-            changes -= usize::from(!line.starts_with("GET"));
-            if changes == 0 {
-                stopped.send(()).unwrap();
-            }
-            (changes > 0).then_some(answer)
-        });
+    let replace = ["tenant", "restore", "saved", "default", "--service", "app", "--replace"];
+    let mut command = through_proxy(cluster, &replace, move |request, forward| {
+        let answer = forward();
+        changes -= usize::from(!request.starts_with(b"GET"));
+        if changes == 0 {
+            stopped.send(()).unwrap();
+        }
+        (changes > 0).then_some(answer)
+    });
     wait_for("the last change", || match has_stopped.try_recv() {
         Ok(()) => Some(!command.stop(Signal::KILL).success()),
         Err(_) => command.ended().inspect(|it| assert!(it.success())).map(|_| false),

@@ -128,6 +128,14 @@ fn a_node_that_is_recovered_only_to_read_it_does_not_shut_the_cluster_out() {
         cluster.assert_hello(2..3, later, "later");
     }
     cluster.assert_hello(1..2, 2, "lost");
+
+    // Whichever answers first, a command that knows both turns to the cluster.
+    let both = format!("{copy},{member}");
+    for _ in 0..5 {
+        cluster.cli(&["cluster", "backup", "saved", "--server", &both]).ok();
+    }
+    cluster.cli(&["cluster", "backup", "saved", "--server", &member]).ok();
+    cluster.cli(&["cluster", "backup", "saved", "--server", &copy]).fails(1, "another cluster");
 }
 
 #[test]

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use torpor_model::Digest;
 use torpor_state::Row;
+use torpor_state::backup::AMENDMENTS;
 
 /// The average before compression. Smaller pages send fewer unchanged rows, and take more requests.
 const PAGE_BYTES: u64 = 256 << 10;
@@ -40,7 +41,7 @@ pub(super) struct Object {
 pub(super) struct Index {
     /// In order, each after its first key.
     pub rows: Vec<(Bytes, Object)>,
-    /// The rows that go after those, for keys that were under way.
+    /// The rows that go after those, for keys and jobs that were under way.
     pub amendments: Vec<Object>,
     /// Pages of [`Located`], for all code that its rows name and all that this needs.
     pub code: Vec<Object>,
@@ -95,7 +96,9 @@ impl Index {
             let end = self.rows.partition_point(|(key, _)| key < prefix || key.starts_with(prefix));
             places.extend(first..end);
         }
-        places.into_iter().map(|place| self.rows[place].1).collect()
+        let amendments =
+            self.amendments.iter().filter(|_| prefixes.iter().any(|it| it.starts_with(AMENDMENTS)));
+        places.into_iter().map(|place| &self.rows[place].1).chain(amendments).copied().collect()
     }
 }
 

@@ -75,8 +75,21 @@ pub(super) fn manifest_file(number: u64) -> String {
     format!("{MANIFESTS}/{number}.json")
 }
 
+/// The error of an object that a rule of the bucket has moved. It is listed as before, but cannot be read.
+#[derive(Debug)]
+struct Archived;
+
+impl std::fmt::Display for Archived {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("the bucket has moved an object to an archive")
+    }
+}
+
 /// The library's errors repeat their causes, which may quote anything that a store sends.
 fn failure(error: object_store::Error) -> anyhow::Error {
+    if error.to_string().contains("InvalidObjectState") {
+        return anyhow!(Archived);
+    }
     let text: String = error.to_string().chars().take(600).collect();
     anyhow!("{}", text.split_whitespace().collect::<Vec<_>>().join(" "))
         .context("the bucket failed")
@@ -183,7 +196,11 @@ impl Bucket {
                 zstd::bulk::decompress(&stored, bytes.min(PLAIN_BYTES_MAX) as usize).ok()?;
             (Digest::of(&plain) == name.digest).then_some(plain)
         };
-        PAGES.decode(&self.get(&self.data(name)).await?.and_then(expand).context(Damaged(name))?)
+        let stored = match self.get(&self.data(name)).await {
+            Err(error) if error.is::<Archived>() => return Err(error.context(Damaged(name))),
+            stored => stored?,
+        };
+        PAGES.decode(&stored.and_then(expand).context(Damaged(name))?)
     }
 
     pub async fn range(&self, name: ObjectName, range: Range<u64>) -> anyhow::Result<Bytes> {
@@ -198,6 +215,13 @@ impl Bucket {
             Err(object_store::Error::NotFound { .. }) => anyhow!(Damaged(name)),
             _ => failure(error),
         })
+    }
+
+    pub async fn is_archived(self, name: ObjectName) -> anyhow::Result<bool> {
+        match self.range(name, 0..1).await {
+            Err(error) if error.is::<Archived>() => Ok(true),
+            read => read.map(|_| false),
+        }
     }
 
     pub async fn delete_manifests(&self, numbers: &[u64]) -> anyhow::Result<()> {

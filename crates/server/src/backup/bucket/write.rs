@@ -26,6 +26,8 @@ use crate::backup::source::{
 };
 use crate::backup::{Location, Made, Manifest, ShardFile, Tally};
 
+/// By default, Amazon archives no smaller object.
+const ARCHIVED_BYTES_MIN: u64 = 128 << 10;
 const SHARDS_AT_ONCE: usize = 4;
 /// For each of those.
 const PAGES_AT_ONCE: usize = 8;
@@ -272,7 +274,7 @@ impl<P: Post> Run<'_, P> {
         Ok(())
     }
 
-    /// Adds the keys that were under way during the backup.
+    /// Adds the keys and the jobs that were under way during the backup.
     async fn amend(
         &self,
         (mut reading, mut shards): (Reading, Vec<Shard>),
@@ -398,6 +400,17 @@ impl BucketWriter {
         if let Some(lost) = objects.iter().find(|it| !is_there(**it)) {
             sender.stored().retain(is_there);
             bail!(Damaged(lost.name));
+        }
+        // Such rules go by age, and may spare small objects.
+        let earlier = || objects.iter().filter(|it| it.name.number < number);
+        let oldest = [0, ARCHIVED_BYTES_MIN].map(|bytes| {
+            earlier().filter(|it| it.stamp.bytes >= bytes).min_by_key(|it| it.name.number)
+        });
+        for Object { name, .. } in oldest.into_iter().flatten() {
+            if start(self.bucket.clone().is_archived(*name)).await? {
+                sender.stored().retain(|it| it.name.number == number);
+                bail!(Damaged(*name));
+            }
         }
         let bucket = self.bucket.clone();
         start(async move { bucket.commit(&manifest).await }).await?;

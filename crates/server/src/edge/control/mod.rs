@@ -431,6 +431,7 @@ impl ControlEdge {
         health["cluster"] = json!(self.keyring.cluster);
         let map = self.watched.links.map();
         health["shut_out"] = json!(self.watched.links.is_shut_out());
+        health["reading_copy"] = json!(self.watched.links.notices.is_reading_copy());
         health["removed"] = map.removed.iter().map(|member| member.name.as_str()).collect();
         render::json(StatusCode::OK, &health)
     }

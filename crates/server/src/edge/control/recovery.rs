@@ -7,7 +7,7 @@ use torpor_core::control::{ControlReply, ControlRequest};
 use torpor_model::api::TrustDisksBody;
 use torpor_model::cron::UNIX_SECONDS_MAX;
 use torpor_model::recovery::RecoverBody;
-use torpor_model::{Code, Problem};
+use torpor_model::{Code, Name, Problem};
 
 use super::{ControlEdge, parse, render, unix_ms};
 use crate::backup::{CodeAsk, REQUESTS, Report, RowsAnswer, Signer};
@@ -53,6 +53,15 @@ impl NewestBackup {
 }
 
 impl ControlEdge {
+    /// The cluster that backups of this node's rows are of. A reading copy has a history of its own.
+    fn origin(&self) -> Name {
+        let cluster = &self.keyring.cluster;
+        match self.watched.links.notices.is_reading_copy() {
+            true => format!("{:.50}-copy", cluster.as_str()).parse().expect("it is still a name"),
+            false => cluster.clone(),
+        }
+    }
+
     /// No node that others count on, or whose schedules would fire, may become a reading copy.
     fn check_may_read(&self) -> Result<(), Problem> {
         let links = &self.watched.links;
@@ -139,7 +148,7 @@ impl ControlEdge {
                 let ControlReply::Page(page) = seat.ask(request, None).await? else {
                     unreachable!("a cursor gets a page");
                 };
-                let (cluster, domain) = (self.keyring.cluster.clone(), self.health.domain.clone());
+                let (cluster, domain) = (self.origin(), self.health.domain.clone());
                 let engine = torpor_cell::artifact::fingerprint();
                 let recovery_epoch = self.watched.links.map().recovery_epoch();
                 let key = self.secret_key.as_ref().map(secret_key::check_value);
@@ -158,7 +167,7 @@ impl ControlEdge {
                 let key = self.secret_key.as_ref();
                 let signer = Signer {
                     signature: key.map(|it| secret_key::sign_backup(it, checksum)),
-                    cluster: self.keyring.cluster.clone(),
+                    cluster: self.origin(),
                     key: key.map(secret_key::check_value),
                 };
                 Ok(answer_of(StatusCode::OK, BINARY, REQUESTS.encode(&signer)))

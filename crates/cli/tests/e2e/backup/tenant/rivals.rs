@@ -16,7 +16,10 @@ impl Paused {
         let ((stopped, has_stopped), (go_on, may_go_on)) =
             (mpsc::sync_channel(1), mpsc::sync_channel(1));
         let mut pause: Option<(SyncSender<()>, Receiver<()>)> = Some((stopped, may_go_on));
-        let command = through_proxy(cluster, flags, move |line, forward| {
+        let arguments = [&["tenant", "restore", "saved", "default"], flags].concat();
+        let command = through_proxy(cluster, &arguments, move |request, forward| {
+            let text = String::from_utf8_lossy(request);
+            let line = text.lines().next().unwrap();
             if let Some((stopped, may_go_on)) = pause.take_if(|_| is_meant(line)) {
                 stopped.send(()).unwrap();
                 may_go_on.recv().ok()?;
