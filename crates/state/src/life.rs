@@ -7,7 +7,6 @@ use torpor_model::api::Change;
 use torpor_model::{Cause, Code, Generation, GenerationRecord, Problem, ServiceId};
 
 use crate::catalog::{self, StoredGeneration};
-use crate::data_account::Account;
 use crate::planted::{Bug, Planted};
 use crate::rows::{self, DiskError, Rows};
 use crate::{Point, legacy, not_found};
@@ -64,14 +63,7 @@ impl Life {
             None => Life {
                 state: legacy::changes::state(&record),
                 is_held: record.cause == Cause::Hold,
-                // So the wake of a service that was never changed reads no further row.
-                floor: match record.generation {
-                    deleted if record.release.is_none() => deleted,
-                    Generation(..=1) => Generation(0),
-                    _ => Generation(
-                        Account::load(rows, service)?.first_allowed().0.saturating_sub(1),
-                    ),
-                },
+                floor: legacy::changes::floor(rows, service, &record)?,
             },
         };
         Ok((Some(record), life))

@@ -106,8 +106,12 @@ fn send(
     if queue.account.bytes + job.open_bytes() > quota_bytes {
         return Err(queue.account.over_quota(service, quota_bytes).into());
     }
-    queue.head.done_max = DONE_MAX.min(quota_bytes / DONE_QUOTA_PARTS / RECORD_BYTES);
+    queue.head.done_max = done_max(quota_bytes);
     Ok(queue.add(rows, new.id, job, request)?)
+}
+
+pub(super) fn done_max(quota_bytes: u64) -> u64 {
+    DONE_MAX.min(quota_bytes / DONE_QUOTA_PARTS / RECORD_BYTES)
 }
 
 fn find(rows: &impl Rows, queue: &Queue, id: JobId) -> Result<Job, Stop> {

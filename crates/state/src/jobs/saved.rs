@@ -77,6 +77,9 @@ pub(super) fn restore(
     if queue.account.bytes + bytes.sum::<u64>() > quota_bytes {
         return Err(queue.account.over_quota(queue.service, quota_bytes).into());
     }
+    if queue.head.done_max == 0 {
+        queue.head.done_max = super::operations::done_max(quota_bytes);
+    }
     for (id, (job, rest)) in new {
         match rest {
             JobRest::Request(request) => queue.add(rows, id, job, request)?,

@@ -3,13 +3,14 @@
 
 use torpor_model::api::Change;
 use torpor_model::tenant::TenantState;
-use torpor_model::{Cause, Code, Generation, GenerationRecord, Release};
+use torpor_model::{Cause, Code, Generation, GenerationRecord, Release, ServiceId};
 
 use super::{Rules, migration};
 use crate::change::{Data, Plan};
+use crate::data_account::Account;
 use crate::life::{Filling, State};
 use crate::planted::Planted;
-use crate::rows::{Rows, Stop};
+use crate::rows::{DiskError, Rows, Stop};
 use crate::{ChangeCommand, Life, catalog, images, key_value, not_found, rollback};
 
 const FILLING_PREFIX: &str = "/torpor-restoring-";
@@ -22,6 +23,20 @@ pub(crate) fn state(record: &GenerationRecord) -> State {
         }
         Some(_) => State::Serving,
     }
+}
+
+/// Their data's account knows of the last delete or erasure. An erasure may have come with the next release.
+pub(crate) fn floor(
+    rows: &impl Rows,
+    service: &ServiceId,
+    newest: &GenerationRecord,
+) -> Result<Generation, DiskError> {
+    // So the wake of a service that was never changed reads no further row.
+    if newest.generation <= Generation(1) {
+        return Ok(Generation(0));
+    }
+    let Generation(first) = Account::load(rows, service)?.first_allowed();
+    Ok(Generation(first.saturating_sub(newest.release.is_some().into())))
 }
 
 impl ChangeCommand {

@@ -217,7 +217,7 @@ impl Bucket {
         })
     }
 
-    pub async fn is_archived(self, name: ObjectName) -> anyhow::Result<bool> {
+    pub async fn finds_archived(self, name: ObjectName) -> anyhow::Result<bool> {
         match self.range(name, 0..1).await {
             Err(error) if error.is::<Archived>() => Ok(true),
             read => read.map(|_| false),

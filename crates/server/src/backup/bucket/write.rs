@@ -407,7 +407,7 @@ impl BucketWriter {
             earlier().filter(|it| it.stamp.bytes >= bytes).min_by_key(|it| it.name.number)
         });
         for Object { name, .. } in oldest.into_iter().flatten() {
-            if start(self.bucket.clone().is_archived(*name)).await? {
+            if start(self.bucket.clone().finds_archived(*name)).await? {
                 sender.stored().retain(|it| it.name.number == number);
                 bail!(Damaged(*name));
             }

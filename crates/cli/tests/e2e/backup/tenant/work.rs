@@ -83,7 +83,8 @@ fn jobs_come_back_with_their_keys_also_in_another_cluster_and_a_copy_runs_none()
     wait_until("two ends", || {
         [&done, &dead].map(|it| state(&cluster, "default", it)) == ["done", "dead"]
     });
-    let soon = send(&cluster, "soon", json!({"body": format!("after 1000\n{COUNT}")}));
+    let soon = json!({"body": format!("after 1000\n{COUNT}")}).to_string();
+    let soon = cluster.control(0, "S/app/jobs").post(soon).send().json(202);
     cluster.cli(&["cluster", "backup", "saved"]).ok();
     let assert_back = |cluster: &Cluster| {
         wait_until("the job", || state(cluster, "default", &soon) == "done");
