@@ -4,7 +4,7 @@ import { get } from "./api.js";
 import { h } from "./dom.js";
 import { date, visible } from "./format.js";
 import { live } from "./live.js";
-import { badge, card, empty, remark, table } from "./widgets.js";
+import { badge, card, empty, remark, restIn, table } from "./widgets.js";
 
 const DOMAINS_SHOWN = 20;
 /** A page needs every shard, and domains change rarely. */
@@ -34,7 +34,7 @@ export function domains(path, signal, isDeleted) {
       rows.length
         ? table(["Name", "Certificate", "Why its last order failed"], rows)
         : empty("No custom domains. Add one with ", h("code", {}, "torpor domain add")),
-      next && h("footer", {}, remark("`torpor domain list` has the rest")),
+      next && restIn("torpor domain list"),
     ];
   }
   const load = () => get(`${path}/domains`, signal, { limit: DOMAINS_SHOWN });

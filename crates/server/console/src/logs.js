@@ -172,11 +172,12 @@ export function logs(tenant, path, signal) {
       found.splice(0).forEach((it) => it.remove());
       sift();
     });
-    fill(searchNews, wanted && isCut && notice("plain", "Searching the earlier lines…"));
+    const isPartial = isCut || !follow.checked;
+    fill(searchNews, wanted && isPartial && notice("plain", "Searching the earlier lines…"));
     if (!searchNews.firstChild) return;
     await new Promise((resolve) => setTimeout(resolve, TYPING_MS));
     try {
-      const { earlier, silent } = await readEarlier(until);
+      const { earlier, silent, gaps } = await readEarlier(until);
       if (until.aborted) return;
       keepingEnd(() => {
         found = without(earlier, lines.children);
@@ -184,7 +185,10 @@ export function logs(tenant, path, signal) {
         sift();
       });
       const reach = "The last hour of lines was searched. For older ones use torpor logs --since.";
-      fill(searchNews, silence(silent, "Earlier lines"), notice("plain", reach));
+      const holes = [...gaps].map(([node, cause]) =>
+        notice("warn", `Lines from ${node} may be missing from the search: ${GAP_CAUSES[cause]}.`),
+      );
+      fill(searchNews, silence(silent, "Earlier lines"), ...holes, notice("plain", reach));
     } catch (error) {
       if (!(error instanceof Problem)) throw error;
       if (!until.aborted)
@@ -192,18 +196,22 @@ export function logs(tenant, path, signal) {
     }
   }
 
-  /** The lines that match, up to the newest one that is here. @param {AbortSignal} until */
+  /** The lines that match, up to the newest one that is here if later ones will follow. @param {AbortSignal} until */
   async function readEarlier(until) {
-    const newestUs = Math.max(...latestUs.values());
+    const newestUs = Math.max(0, ...latestUs.values());
+    const untilUs = follow.checked ? newestUs : Infinity;
+    /** @type {Map<string, LogGap["cause"]>} */
+    const gaps = new Map();
     /** @type {HTMLElement[]} */
     let earlier = [];
     /** @type {string[]} */
     let silent = [];
-    const since_unix_ms = Math.floor(newestUs / 1000) - SEARCHED_MS;
+    const since_unix_ms = Math.max(1, Math.floor(newestUs / 1000) - SEARCHED_MS);
     for (let after = "", goesOn = true; goesOn; ) {
       /** @type {LogPage} */
       const page = await get(`${path}/logs`, until, { after, since_unix_ms, limit: PAGE_LINES });
-      const items = page.items.filter((it) => it.unix_us <= newestUs);
+      const items = page.items.filter((it) => it.unix_us <= untilUs);
+      page.gaps.forEach(({ node, cause }) => gaps.set(node, cause));
       // As many are shown as there are latest lines, which may all be among them.
       earlier = [...earlier, ...items.map(row).filter((it) => matches(it, wanted))].slice(
         -2 * LINES_MAX,
@@ -214,7 +222,7 @@ export function logs(tenant, path, signal) {
         page.more && items.length === page.items.length,
       ];
     }
-    return { earlier, silent };
+    return { earlier, silent, gaps };
   }
 
   /** The latest lines at first, and then all that follow, as far as they fit. */
@@ -222,7 +230,7 @@ export function logs(tenant, path, signal) {
     if (last && !follow.checked) return last;
     let page = await read(cursor);
     const entries = [...page.gaps, ...page.items];
-    isCut ||= !last && page.items.length === PAGE_LINES;
+    isCut ||= !last && (page.more || page.items.length === PAGE_LINES);
     while (last && page.more && entries.length < LINES_MAX) {
       page = await read(page.next);
       entries.push(...page.gaps, ...page.items);

@@ -18,16 +18,26 @@ export const codeOf = ({ stable, canary }) =>
 export const causeOf = ({ cause }) =>
   typeof cause === "string" ? words(cause) : `Rollback to ${cause.rollback_to}`;
 
-/** @param {Route} route */
+/** A schedule's attempts are jobs too. @param {Release} release */
+export const runsJobs = ({ stable, canary }) =>
+  Boolean(stable.jobs ?? canary?.revision.jobs) || stable.schedules.some((it) => it.attempts > 1);
+
+/** Any fields that have no form of their own, so that none is left out. @param {object} fields @param {(field: string) => string} nameOf */
+const others = (fields, nameOf) =>
+  Object.entries(fields).map(([field, it]) => [
+    nameOf(field),
+    it === true ? "on" : !it ? "" : typeof it === "string" ? it : JSON.stringify(it),
+  ]);
+
+/** Files and a component can share a prefix. @param {Route} route */
 function ofRoute(route) {
-  const name = `Route ${route.prefix}`;
-  if (!("files" in route)) return [[name, route.component]];
-  const { files, index, fallback, fallback_status, precompressed, headers } = route;
+  if (!("files" in route)) return [[`Route ${route.prefix}`, route.component]];
+  const { prefix, files, fallback, fallback_status, headers, ...rest } = route;
+  const name = `Files ${prefix}`;
   return [
-    [name, `files ${files}`],
-    [`${name} · index`, index],
+    [name, files],
     [`${name} · fallback`, fallback ? `${fallback} (${fallback_status})` : ""],
-    [`${name} · precompressed`, precompressed ? "on" : ""],
+    ...others(rest, (field) => `${name} · ${words(field).toLowerCase()}`),
     ...Object.entries(headers).map(([header, it]) => [`${name} · header ${header}`, it]),
   ];
 }
@@ -41,9 +51,8 @@ function ofRevision({
   capabilities,
   schedules,
   jobs,
-  sticky_header,
   credential_headers,
-  streaming,
+  ...rest
 }) {
   const all = [
     ...routes.flatMap(ofRoute),
@@ -58,7 +67,8 @@ function ofRevision({
     ...Object.entries(capabilities).map(([name, it]) => [words(name), it.join(", ")]),
     ...schedules.map((it, at) => [
       `Schedule ${at + 1}`,
-      `${it.cron} → ${it.path}, jitter ${it.jitter}, grace ${it.grace}`,
+      `${it.cron} → ${it.path}, jitter ${it.jitter}, grace ${it.grace}` +
+        (it.attempts > 1 ? `, attempts ${it.attempts}` : ""),
     ]),
     [
       "Jobs",
@@ -66,9 +76,8 @@ function ofRevision({
         .map((it) => it.join(" "))
         .join(", "),
     ],
-    ["Sticky header", sticky_header ?? ""],
     ["Credential headers", credential_headers ? credential_headers.join(", ") || "(none)" : ""],
-    ["Streaming", streaming ? "on" : ""],
+    ...others(rest, words),
   ];
   return new Map(all.filter(([, it]) => it).map(([name, it]) => [visible(name), visible(it)]));
 }

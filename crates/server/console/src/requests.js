@@ -116,7 +116,7 @@ export function requests(path, signal) {
       h(
         "footer",
         {},
-        remark(`These are only the latest ${RECORDS_SHOWN}. \`torpor requests\` has more.`),
+        remark(`These are only the latest ${RECORDS_SHOWN}. The command torpor requests has more.`),
       ),
   ];
 

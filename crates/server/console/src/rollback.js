@@ -6,10 +6,8 @@
 import { Problem, request } from "./api.js";
 import { fill, h } from "./dom.js";
 import { differences, settingsOf } from "./release.js";
-import { facts, notice } from "./widgets.js";
+import { facts, notice, showDialog } from "./widgets.js";
 
-/** The second tap of a double tap must not confirm. */
-const UNREAD_MS = 600;
 /** The refusals after which the same request can succeed. */
 const PASSING = [
   "overloaded",
@@ -137,9 +135,5 @@ export function confirmRollback(path, signal, { current, present }, target, clos
     trouble,
     h("footer", {}, cancel, confirm),
   );
-  signal.addEventListener("abort", () => dialog.close());
-  document.body.append(dialog);
-  dialog.showModal();
-  dialog.classList.add("unread");
-  setTimeout(() => dialog.classList.remove("unread"), UNREAD_MS);
+  showDialog(dialog, signal);
 }

@@ -7,7 +7,7 @@ import { date, words } from "./format.js";
 import { jobs } from "./jobs.js";
 import { REFRESH_MS, live } from "./live.js";
 import { logs } from "./logs.js";
-import { causeOf, codeOf, settingsOf } from "./release.js";
+import { causeOf, codeOf, runsJobs, settingsOf } from "./release.js";
 import { requests, stats } from "./requests.js";
 import { confirmRollback } from "./rollback.js";
 import { stateNotice } from "./tenants.js";
@@ -115,7 +115,7 @@ export function servicePage(visit, tenant, service) {
     const signal = AbortSignal.any([visit.signal, naming.signal]);
     fill(
       names,
-      current.release?.stable.jobs && jobs(path, signal),
+      current.release && jobs(path, signal, runsJobs(current.release)),
       domains(path, signal, !current.release),
     );
     /** @param {Acknowledgment} [made] */

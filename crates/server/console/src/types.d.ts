@@ -154,7 +154,7 @@ interface Revision {
   limits: Record<string, string>;
   variables: Record<string, string>;
   capabilities: Record<string, string[]>;
-  schedules: { cron: string; path: string; jitter: string; grace: string }[];
+  schedules: { cron: string; path: string; jitter: string; grace: string; attempts: number }[];
   jobs: Record<string, string | number | boolean> | null;
   secrets: string[];
   sticky_header: string | null;

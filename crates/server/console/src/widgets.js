@@ -110,3 +110,19 @@ export function pager(query, next, name = "after") {
   const more = next && h("a", { class: "button", href: here({ [name]: next }) }, "Next page");
   return (first || more) && h("footer", {}, first, more);
 }
+
+/** The second tap of a double tap must not confirm. */
+const UNREAD_MS = 600;
+
+/** Shows a dialog until it is closed or `signal` ends. @param {HTMLDialogElement} dialog @param {AbortSignal} signal */
+export function showDialog(dialog, signal) {
+  signal.addEventListener("abort", () => dialog.close());
+  document.body.append(dialog);
+  dialog.showModal();
+  dialog.classList.add("unread");
+  setTimeout(() => dialog.classList.remove("unread"), UNREAD_MS);
+}
+
+/** For a list that is cut short. @param {string} command */
+export const restIn = (command) =>
+  h("footer", {}, h("span", { class: "remark" }, h("code", {}, command), " has the rest"));

@@ -1,9 +1,12 @@
-// Custom domains, and what the operator does to a tenant.
+// Custom domains, jobs, rollbacks, searches of the log, and what the operator does to a tenant.
 
 import assert from "node:assert/strict";
-import { cluster, shows, signIn, visit } from "./suite.js";
+import { cluster, dropLines, shows, signIn, visit } from "./suite.js";
 
 const SHOP = "tenants/acme/services/shop";
+
+/** @param {import("playwright-core").Page} page @param {string} name */
+const answer = (page, name) => page.getByRole("dialog").getByRole("button", { name }).click();
 
 await cluster.deploy("acme", "shop");
 await cluster.api("PUT", `${SHOP}/domains/www.shop.example`, {});
@@ -39,12 +42,74 @@ visit("a dead job is shown, retried and deleted", "#/tenants/acme/services/mail"
     page.getByRole("button", { name: new RegExp(`^${deed} job`) }).click();
   await shows(page, "Jobs", /Dead1.*POST \/a1 of 1.*guest_trapped/);
   await press("Show");
-  await shows(page, "Jobs", /Path\/a\?bBodytrap.*<b>/);
+  await page
+    .getByRole("dialog")
+    .getByText(/trap.*<b>/)
+    .waitFor();
+  await answer(page, "Close");
   await press("Retry");
+  await answer(page, "Retry");
   await shows(page, "Jobs", "2 of 2");
   await press("Delete");
-  await press("Really delete");
+  await answer(page, "Delete");
   await shows(page, "Jobs", /is deleted.*Dead0No job is dead/);
+});
+
+visit("a double click changes only its own job", "#/tenants/acme/services/bulk", async (page) => {
+  await cluster.deploy("acme", "bulk", { jobs: { attempts: 1 } });
+  const path = "tenants/acme/services/bulk/jobs";
+  for (let count = 0; count < 12; count++)
+    await cluster.api("POST", path, { path: "/a", body: `trap\n${"x".repeat(300)}` });
+  await signIn(page);
+  await shows(page, "Jobs", "Dead12");
+  const all = async () => /** @type {Job[]} */ ((await cluster.api("GET", path)).items);
+  const ids = (await all()).map((it) => it.id);
+  for (const [deed, id, done] of [
+    ["Delete", ids[5], "deleted"],
+    ["Retry", ids[8], "retried"],
+  ]) {
+    await page.getByRole("button", { name: `${deed} job ${id}` }).dblclick({ delay: 80 });
+    await page.getByRole("dialog").getByRole("button", { name: deed }).dblclick({ delay: 80 });
+    await shows(page, "Jobs", `${id} is ${done}`);
+    await page.keyboard.press("Escape");
+  }
+  await shows(page, "Jobs", /Dead11.*2 of 2/);
+  const changed = (await all()).filter((it) => it.state !== "dead" || it.attempts > 1);
+  assert.deepEqual(changed.map((it) => it.id).sort(), [ids[5], ids[8]].sort());
+
+  await cluster.deploy("acme", "bulk");
+  await shows(page, "Jobs", /has no \[jobs\].*Dead11/);
+});
+
+visit("a rollback shows each change of a route", "#/tenants/acme/services/site", async (page) => {
+  await cluster.deploy("acme", "site", { websockets: true }, "probe");
+  await cluster.deploy("acme", "site");
+  await page.route("**/site/generations?*", async (route) => {
+    const json = await (await route.fetch()).json();
+    for (const { release, generation } of json.items) {
+      const files = { prefix: "/", files: "sha256:0123456789ab", index: "index.html", headers: {} };
+      release.stable.routes.push({ ...files, component_first: [`/${generation}`] });
+    }
+    await route.fulfill({ json });
+  });
+  await signIn(page);
+  await page.getByRole("button", { name: "Roll back to generation 1" }).click();
+  const text = await page.getByRole("dialog").innerText();
+  assert.match(text, /Route \/.*component first.*Websockets/s);
+});
+
+visit("a search tells of what it lacks", "#/tenants/acme/services/loud", async (page) => {
+  await cluster.deploy("acme", "loud");
+  await cluster.call(1, "loud.acme", "print\nneedle early\n");
+  for (let count = 0; count < 25; count++)
+    await cluster.call(0, "loud.acme", `print\n${`${"x".repeat(6000)}\n`.repeat(10)}`);
+  await page.route("**/logs?*since_unix_ms*", (route) => dropLines(route, "xx", new Set()));
+  await signIn(page);
+  await shows(page, "Logs", "Some earlier lines are left out");
+  await page.getByLabel("Follow").uncheck();
+  await cluster.call(0, "loud.acme", "print\nneedle late\n");
+  await page.getByLabel("Filter the lines").fill("needle");
+  await shows(page, "Logs", /missing from the search.*needle early.*needle late/);
 });
 
 visit("a tenant's page follows its suspension and its plan", "#/tenants/acme", async (page) => {
