@@ -282,6 +282,8 @@ impl Naming {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Wanted {
     pub component: Digest,
+    /// Of an image: the component that it is made from, which its tenant can upload again.
+    pub source: Option<Digest>,
     /// That of the first row, when it was written.
     pub group: GroupId,
     /// Each counts toward [`Written::wanted_count`].

@@ -119,7 +119,7 @@ impl Store {
                 changes.transpose().map(ReadResult::Changes)
             }
             Read::Wanted { after, limit } => {
-                wanted::list(&view.tables, *after, *limit).map(ReadResult::Wanted)
+                wanted::list_with_sources(&view.tables, *after, *limit).map(ReadResult::Wanted)
             }
         })
     }

@@ -85,10 +85,23 @@ pub(crate) fn list(
             (last.rows, last.ends[1]) = (last.rows + 1, row);
         } else if listed.len() < limit {
             let (group, ends) = (decode(&value)?, [row.clone(), row]);
-            listed.push(Wanted { component, group, rows: 1, ends });
+            listed.push(Wanted { component, source: None, group, rows: 1, ends });
         } else {
             break;
         }
+    }
+    Ok(listed)
+}
+
+/// As [`list`], each with its source.
+pub(crate) fn list_with_sources(
+    tables: &Tables,
+    after: Option<Digest>,
+    limit: usize,
+) -> Result<Vec<Wanted>, DiskError> {
+    let mut listed = list(tables, after, limit)?;
+    for wanted in &mut listed {
+        wanted.source = recipe(tables, wanted.component)?.map(|it| it.component);
     }
     Ok(listed)
 }

@@ -10,7 +10,7 @@ use torpor_split::{Image, Stored};
 
 use super::{deploy_script, set_secret};
 use crate::backup::restore;
-use crate::harness::{Cluster, expect_refusals, files_under, run, wait_until};
+use crate::harness::{Cluster, expect_refusals, files_under, run, wait_for, wait_until};
 
 /// What it keeps is in no request, and in no row.
 const SHOUTS: &str = "const key = (globalThis.process?.env?.KEY ?? 'public default').toUpperCase()";
@@ -225,6 +225,25 @@ fn an_image_that_some_nodes_have_left_over_never_stands_in_for_a_later_one() {
     let last = answer(&cluster, 2);
     assert!(last.starts_with("again,"), "{last}");
     assert_all_answer(&cluster, &last);
+}
+
+#[test]
+fn for_lost_images_the_status_names_the_component_that_can_be_uploaded() {
+    let cluster = Cluster::start(1);
+    deploy_script(&cluster, DRAWS, "drawn", "").ok();
+    (0..12).for_each(|number| _ = set_secret(&cluster, &["KEY"], &format!("value {number}")).ok());
+    let component =
+        cluster.control(0, "S/js").send().json(200)["release"]["stable"]["routes"][0]["component"]
+            .clone();
+    files_under(&cluster.data(0).join("code/packs"))
+        .into_iter()
+        .for_each(|it| fs::remove_file(it).unwrap());
+    let named = wait_for("word of the lost code", || {
+        let status = cluster.control(0, "/v1/cluster").send().json(200);
+        let mut lost = status["groups"].as_array()?.iter().map(|it| &it["lost_code"]["component"]);
+        lost.find(|it| it.is_string()).cloned()
+    });
+    assert_eq!(named, component);
 }
 
 #[test]

@@ -111,7 +111,8 @@ impl Lost {
         let example = |group| {
             let range = map.range(group);
             let (wanted, _) = self.known.values().find(|(it, _)| it.may_lie_in(&range))?;
-            Some(LostCode { component: wanted.component, service: wanted.service()?.to_string() })
+            let component = wanted.source.unwrap_or(wanted.component);
+            Some(LostCode { component, service: wanted.service()?.to_string() })
         };
         self.shards = shards.map(|group| (group, example(group))).collect();
     }
