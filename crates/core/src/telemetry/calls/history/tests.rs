@@ -6,6 +6,7 @@ use torpor_model::{Code, Outcome};
 use super::sharing::Sharer;
 use super::*;
 use crate::telemetry::calls::Begun;
+use crate::telemetry::calls::top::TopQuestion;
 
 const BYTES_MAX: usize = 4 << 20;
 
@@ -161,6 +162,24 @@ fn among_very_many_tenants_the_latest_keep_all_and_the_others_say_so() {
         (node.calls("s.t19-0", 5), node.activity(Some("t0-0"), 5000)),
         ((1, false), (0, true))
     );
+}
+
+#[test]
+fn a_ranking_that_may_lack_a_dropped_tenant_says_so() {
+    let mut node = Node::new();
+    node.call("s.first", &ran(1, 200), 1);
+    let is_partial = |node: &Node, tenant: Option<&str>, of_services| {
+        let (tenant, by) = (tenant.map(|it| it.parse().unwrap()), Default::default());
+        let question = TopQuestion { tenant, of_services, by, seconds: 200, among: Vec::new() };
+        node.history.top(&question, node.clock).partial
+    };
+    for slot in 0..20 {
+        assert!(slot > 0 || !is_partial(&node, None, false));
+        node.pass(5);
+        (0..1000).for_each(|number| node.call(&format!("s.t{slot}-{number}"), &ran(1, 200), 1));
+    }
+    node.collect();
+    assert!(is_partial(&node, Some("first"), true) && is_partial(&node, None, false));
 }
 
 #[test]

@@ -21,8 +21,14 @@ impl History {
         let mut ranked = Vec::new();
         if question.among.is_empty() {
             let is_wanted = |name| question.tenant.as_ref().is_none_or(|it| it == name);
+            // Those whose counts were dropped are no candidates, and might have led.
+            if question.tenant.as_ref().is_none_or(|it| !self.tenants.contains_key(it)) {
+                let (own, services) = self.absent_whole_from;
+                partial |= from < if question.of_services { services } else { own };
+            }
             for (name, tenant) in self.tenants.iter().filter(|(name, _)| is_wanted(*name)) {
                 if question.of_services {
+                    partial |= from < tenant.services_whole_from;
                     let services = tenant.services.iter();
                     ranked.extend(services.map(|(service, it)| {
                         ((name.clone(), Some(service.clone())), figures(&it.counts, from))
