@@ -18,7 +18,7 @@ use torpor_model::recovery::SignedNotice;
 use torpor_model::stream::{Frame, GuestEnd};
 use torpor_model::tenant::Owner;
 use torpor_model::{
-    Code, Digest, Generation, Instant, MachineTime, Name, Outcome, Problem, ServiceId,
+    Code, Digest, Generation, Instant, MachineTime, Name, Outcome, Problem, ServiceId, WallInterval,
 };
 use torpor_state::disk::{Read, ReadId, ReadResult, Write, Written};
 use torpor_state::map::{ClusterMap, GroupId, NodeId, RecoveryEpoch};
@@ -275,6 +275,9 @@ pub enum Effect {
     /// The machine may have been paused with its clock within this span. All copies of name leases end with it,
     /// and the history of calls must hear of it.
     ClockDoubted(RangeInclusive<MachineTime>),
+
+    /// Once a second: the time by most wall clocks, if enough are heard. Stored logs expire by it.
+    Present(Option<WallInterval>),
 
     /// The map that is now in force. It comes at the start too, and before any envelope that needs it.
     Map(Arc<ClusterMap>),

@@ -7,8 +7,11 @@ use torpor_model::{Generation, Name, ServiceId};
 
 use crate::table::{Entry, Loss, SCOPE_BYTES, Scope, Span, Table};
 
-/// So that one service leaves room for the others of its tenant.
-const SERVICE_BYTES_MAX: u64 = 2 << 20;
+/// One service may take half, within these bounds, so that it leaves room for the others of its tenant.
+const SERVICE_BYTES_MIN: u64 = 2 << 20;
+const SERVICE_BYTES_MAX: u64 = 8 << 20;
+/// It should be emptied once it holds this much, so that the rest of a burst finds room.
+const DUE_BYTES: u64 = 512 << 10;
 /// Beyond so many, a loss is noted for all tenants.
 const LOSSES_MAX: usize = 4096;
 
@@ -36,6 +39,10 @@ impl Buffer {
         self.bytes
     }
 
+    pub fn is_due(&self) -> bool {
+        self.bytes >= DUE_BYTES
+    }
+
     pub fn take(&mut self) -> Buffer {
         std::mem::replace(self, Buffer::new(self.bytes_max))
     }
@@ -45,7 +52,8 @@ impl Buffer {
         let share = (entry.owner > Generation(0)).then(|| service.tenant.clone());
         let held = self.services.get(service).map(|(bytes, _)| *bytes);
         let bytes = entry.weight() + held.map_or(SCOPE_BYTES, |_| 0);
-        if held.unwrap_or(0) + bytes > SERVICE_BYTES_MAX
+        let own_max = (self.bytes_max as u64 / 2).clamp(SERVICE_BYTES_MIN, SERVICE_BYTES_MAX);
+        if held.unwrap_or(0) + bytes > own_max
             || !self.shares.has_room_for(&share, bytes as usize, self.bytes_max)
         {
             if share.is_some() {

@@ -25,11 +25,18 @@ struct Files {
     by_name: BTreeMap<String, (Vec<u8>, usize)>,
     /// What its files may take together.
     bytes_max: Option<usize>,
+    /// The files whose names begin with this cannot be changed or removed.
+    frozen: Option<String>,
 }
 
 impl Files {
     fn bytes(&self) -> usize {
         self.by_name.values().map(|it| it.0.len()).sum()
+    }
+
+    fn may_change(&self, name: &str) -> io::Result<()> {
+        let is_frozen = self.frozen.as_ref().is_some_and(|it| name.starts_with(it));
+        (!is_frozen).then_some(()).ok_or(io::ErrorKind::ReadOnlyFilesystem.into())
     }
 
     fn room(&self) -> usize {
@@ -68,6 +75,11 @@ impl MemoryFolder {
         }
     }
 
+    /// Makes the files read-only whose names begin so, or none.
+    pub fn freeze(&self, prefix: Option<&str>) {
+        self.files().frozen = prefix.map(str::to_owned);
+    }
+
     /// Leaves so much room beside its files, or lifts the bound.
     pub fn set_room(&self, bytes: Option<usize>) {
         let mut files = self.files();
@@ -100,6 +112,7 @@ impl Folder for MemoryFolder {
 
     fn append(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
         let mut files = self.files();
+        files.may_change(name)?;
         let written = bytes.len().min(files.room());
         let (file, _) = files.by_name.get_mut(name).ok_or(io::ErrorKind::NotFound)?;
         file.extend(&bytes[..written]);
@@ -108,6 +121,7 @@ impl Folder for MemoryFolder {
 
     fn replace(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
         let mut files = self.files();
+        files.may_change(name)?;
         if bytes.len() > files.room() {
             return Err(io::ErrorKind::StorageFull.into());
         }
@@ -116,7 +130,9 @@ impl Folder for MemoryFolder {
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        self.files().by_name.remove(name);
+        let mut files = self.files();
+        files.may_change(name)?;
+        files.by_name.remove(name);
         Ok(())
     }
 }

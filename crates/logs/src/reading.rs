@@ -34,7 +34,7 @@ pub struct Excerpt {
     pub number: u64,
     /// Entries may be missing before or among these.
     pub gap: Option<GapCause>,
-    /// There may be later ones.
+    /// There may be later ones. Of the last entries: their weight has left no room for earlier ones.
     pub has_more: bool,
 }
 
@@ -148,17 +148,18 @@ impl LogStore {
     }
 
     pub fn read_last(&mut self, query: &Query) -> Excerpt {
-        let mut entries = Vec::new();
+        let (mut entries, mut has_more) = (Vec::new(), false);
         for (stretch, _, times) in self.stretches().into_iter().rev() {
             if times.meets(query.times) {
                 entries.extend(self.look(&stretch, query, 0).0.into_iter().rev());
                 if shorten(&mut entries, query.limit) {
+                    has_more = entries.len() < query.limit;
                     break;
                 }
             }
         }
         entries.reverse();
-        Excerpt { entries, number: self.end.number, ..Excerpt::default() }
+        Excerpt { entries, number: self.end.number, gap: None, has_more }
     }
 
     /// The newest entries that `choose` takes, by their times, `before` a place.

@@ -11,6 +11,7 @@ use std::io;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
+use torpor_model::WallInterval;
 
 use crate::codec::{Codec, MAGIC, damaged};
 use crate::eviction::{Account, accounts_of};
@@ -114,6 +115,12 @@ impl Segment {
 
     pub fn name(&self) -> String {
         format!("{:016x}{SUFFIX}", self.end.number)
+    }
+
+    /// When it was last written to, although its node's clock may have been set back. None if that lies in the future.
+    pub fn date_ms(&self, present: WallInterval) -> Option<u64> {
+        let credible = |unix_us: u64| Some(unix_us / 1000).filter(|it| *it <= present.latest_ms);
+        credible(self.end.unix_us).map(|end_ms| end_ms.max(credible(self.times.1).unwrap_or(0)))
     }
 
     /// What it counts as against the bound on the disk.

@@ -1,6 +1,7 @@
 //! Opening the log, appending to it, and sealing the open table as a segment.
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 use std::io;
 
 use torpor_model::logs::GapCause;
@@ -14,6 +15,7 @@ use crate::folder::Folder;
 use crate::open_file::{self, Part};
 use crate::segment::{End, Files, Segment, is_segment};
 use crate::table::{Loss, Span, Table};
+use crate::upkeep::Chore;
 
 pub struct LogStore {
     pub(crate) files: Files,
@@ -22,13 +24,15 @@ pub struct LogStore {
     /// Oldest first.
     pub(crate) segments: Vec<Segment>,
     pub(crate) open: Table,
-    /// No less than it is.
+    /// About no less than it is.
     pub(crate) open_weight: u64,
     /// The open table begins after this, and ends with that.
     pub(crate) sealed: End,
     pub(crate) end: End,
     /// Since when it has held anything.
     pub(crate) open_since_us: Option<u64>,
+    /// The open table up to this number was written no later than this, by most clocks.
+    pub(crate) dated: End,
     /// The last number that was found on the disk, and the one after which this process's begin.
     pub(crate) found: u64,
     base: u64,
@@ -38,6 +42,10 @@ pub struct LogStore {
     pub(crate) kept_from_us: u64,
     pub(crate) erasures: Erasures,
     pub(crate) eviction: Option<Eviction>,
+    /// Files that nobody reads any more, and that have yet to be removed.
+    pub(crate) leftovers: Vec<String>,
+    /// These wait until the failure is taken, so that they hold up no others.
+    pub(crate) failed: BTreeMap<Chore, io::Error>,
 }
 
 pub struct Opening {
@@ -85,6 +93,7 @@ impl LogStore {
             open: table.into_owned(),
             sealed,
             end,
+            dated: End { unix_us: 0, ..sealed },
             found: end.number,
             // Readers may have seen numbers that the disk has lost. A node writes less than one entry a microsecond.
             base: end.number.max(opening.unix_us),
@@ -92,6 +101,8 @@ impl LogStore {
             kept_from_us: 0,
             erasures: Erasures::default(),
             eviction: None,
+            leftovers: Vec::new(),
+            failed: BTreeMap::new(),
         };
         if opening.closed_at != Some(end.number) {
             let numbers = Span(end.number + 1, store.base + 1);
@@ -154,36 +165,26 @@ impl LogStore {
         Ok(())
     }
 
-    /// A full table that cannot be written is cut down, so that later entries can still be read.
     pub(crate) fn seal(&mut self) -> io::Result<()> {
-        let written =
-            Segment::write(&self.open, (self.sealed, self.end), self.weight_max, &self.files);
-        match written {
-            Ok(segment) => {
-                self.segments.push(segment);
-                (self.open, self.open_weight, self.open_since_us) = Default::default();
-                (self.sealed, self.must_rewrite) = (self.end, true);
-                self.rewrite_open_file()
-            }
-            Err(error) if self.has_room() => Err(error),
-            Err(error) => {
-                self.halve_open();
-                Err(error)
-            }
-        }
+        let end = End { unix_us: self.end.unix_us.max(self.dated.unix_us), ..self.end };
+        let segment = Segment::write(&self.open, (self.sealed, end), self.weight_max, &self.files)?;
+        self.segments.push(segment);
+        (self.open, self.open_weight, self.open_since_us) = Default::default();
+        (self.sealed, self.dated, self.must_rewrite) = (end, End { unix_us: 0, ..end }, true);
+        self.rewrite_open_file()
     }
 
-    fn halve_open(&mut self) {
+    /// Cuts down a full table that cannot be sealed, so that later entries can still be read.
+    pub(crate) fn halve_open(&mut self) {
         let bytes = accounts_of(&self.open, self.weight_max);
         let mut eviction = Eviction { bytes, ..Eviction::default() };
-        eviction.plan(self.open.weight().saturating_sub(self.weight_max / 2));
-        eviction.cut(&mut self.open, self.weight_max);
-        // Only losses are left to take the room.
-        if self.open.weight() >= self.weight_max {
-            let numbers = Span(self.sealed.number + 1, self.end.number);
-            let loss = Loss { cause: GapCause::Overflow, numbers, times: self.open.times() };
-            self.open = Table { losses: vec![loss], ..Table::default() };
+        eviction.plan(self.weight_max / 2, 0);
+        eviction.cut(&mut self.open, self.weight_max, |weight| weight);
+        if self.open.weight() > self.weight_max / 4 * 3 {
+            self.open.pool_losses();
         }
-        (self.open_weight, self.must_rewrite) = (self.open.weight(), true);
+        // Losses by restarts must not keep it full.
+        (self.open_weight, self.must_rewrite) =
+            (self.open.weight().min(self.weight_max / 4 * 3), true);
     }
 }

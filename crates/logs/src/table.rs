@@ -10,7 +10,7 @@ use torpor_model::{Generation, Name, ServiceId};
 /// About what memory an entry takes beside its payload, and a scope beside its entries.
 const ENTRY_BYTES: u64 = 96;
 pub(crate) const SCOPE_BYTES: u64 = 320;
-/// Nothing evicts a loss. So beyond so many, those of a tenant's services become one.
+/// Beyond so many, the losses of a tenant's services become one. So do the overflows that concern every tenant.
 const LOSSES_MAX: usize = 16;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -152,8 +152,26 @@ impl Table {
         self.runs.entry(Scope::of_tenant(&of.tenant)).or_default().add_loss(of.service, loss);
     }
 
+    /// Frees the room of the tenants' losses. One that concerns them all takes their place.
+    pub fn pool_losses(&mut self) {
+        self.runs.retain(|_, run| {
+            self.losses.extend(std::mem::take(&mut run.losses).into_values());
+            !run.entries.is_empty()
+        });
+        self.join_overflows();
+    }
+
+    fn join_overflows(&mut self) {
+        let overflows = self.losses.extract_if(.., |it| it.cause == GapCause::Overflow);
+        let joined = overflows.reduce(Loss::join);
+        self.losses.extend(joined);
+    }
+
     pub fn append(&mut self, later: Table) {
         self.losses.extend(later.losses);
+        if self.losses.len() > LOSSES_MAX {
+            self.join_overflows();
+        }
         for (scope, Run { entries, losses }) in later.runs {
             let run = self.runs.entry(scope).or_default();
             run.entries.extend(entries);

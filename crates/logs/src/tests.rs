@@ -5,9 +5,12 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use torpor_model::logs::GapCause;
 use torpor_model::secret::SecretKey;
-use torpor_model::{Generation, ServiceId};
+use torpor_model::{Generation, ServiceId, WallInterval};
 
 use super::*;
+
+mod clocks;
+mod room;
 
 const SEGMENT_BYTES: u64 = 16 << 10;
 const BOUNDS: Bounds = Bounds { bytes: 64 << 10, keep: Duration::from_secs(3200) };
@@ -17,6 +20,8 @@ struct Node {
     store: LogStore,
     buffer: Buffer,
     unix_us: u64,
+    /// How far that is ahead of the time that most clocks tell. None while they are not heard.
+    error_us: Option<i64>,
     boot: u32,
     /// How many entries each service has written. Each entry begins with its own count.
     written: BTreeMap<ServiceId, u64>,
@@ -46,7 +51,7 @@ impl Node {
         let (folder, unix_us) = (MemoryFolder::default(), 1 << 40);
         let (store, buffer) = (open(&folder, unix_us, Some(0)), Buffer::new(32 << 10));
         let (written, dice) = (BTreeMap::new(), ChaCha8Rng::seed_from_u64(seed));
-        Node { folder, store, buffer, unix_us, boot: 0, written, dice }
+        Node { folder, store, buffer, unix_us, error_us: Some(0), boot: 0, written, dice }
     }
 
     fn entry(&mut self, service: &str, bytes: usize) -> Entry {
@@ -66,9 +71,20 @@ impl Node {
         let _may_be_full = self.store.append(self.buffer.take(), self.unix_us);
     }
 
-    fn settle(&mut self) {
+    fn step(&mut self, bounds: Bounds) -> bool {
+        let true_us = self.error_us.map(|it| self.unix_us.strict_add_signed(-it));
+        self.store.step(bounds, self.unix_us, true_us.map(|it| WallInterval::at(it.div_ceil(1000))))
+    }
+
+    /// Returns whether all could be done.
+    fn settle_within(&mut self, bounds: Bounds) -> bool {
         self.append();
-        while self.store.step(BOUNDS, self.unix_us).unwrap() {}
+        while self.step(bounds) {}
+        self.store.take_failure().is_none()
+    }
+
+    fn settle(&mut self) {
+        assert!(self.settle_within(BOUNDS));
     }
 
     fn restart(&mut self, is_clean: bool) {
@@ -94,6 +110,11 @@ impl Node {
                 return counts;
             }
         }
+    }
+
+    fn mend_disk(&self) {
+        self.folder.set_room(None);
+        self.folder.freeze(None);
     }
 
     fn disk_bytes(&self) -> u64 {
@@ -140,7 +161,8 @@ fn through_every_fault_no_entry_is_repeated_and_none_is_skipped_without_a_gap() 
                 25..40 => (0..node.dice.random_range(1..40))
                     .for_each(|it| node.write(SERVICES[0], it * 97 % 2000)),
                 40..55 => node.append(),
-                55..82 => (0..4).for_each(|_| _ = node.store.step(BOUNDS, node.unix_us)),
+                55..58 => _ = node.store.take_failure(),
+                58..82 => (0..4).for_each(|_| _ = node.step(BOUNDS)),
                 82..92 => _ = followers[which].read(&mut node, SERVICES[which], seed),
                 92 => node.restart(true),
                 93 => node.restart(false),
@@ -151,10 +173,12 @@ fn through_every_fault_no_entry_is_repeated_and_none_is_skipped_without_a_gap() 
                 95 if seed % 2 == 0 => node.folder.damage(|it| node.dice.random_range(0..it)),
                 96 => node.unix_us += node.dice.random_range(0..2_000_000_000),
                 97 if seed % 3 == 0 => node.folder.set_room(Some(node.dice.random_range(0..100))),
-                _ => node.folder.set_room(None),
+                97 if seed % 3 == 1 => node.folder.freeze(Some(["", "0"][which % 2])),
+                _ => node.mend_disk(),
             }
         }
-        node.folder.set_room(None);
+        node.mend_disk();
+        node.settle_within(BOUNDS);
         node.settle();
         // Half of them read for the first time now.
         for (follower, service) in followers.iter_mut().zip(SERVICES.iter().cycle()) {
@@ -218,8 +242,7 @@ fn on_a_full_disk_a_flood_erases_only_its_own_history() {
         }
         // The bound follows the disk's free room.
         let bounds = Bounds { bytes: BOUNDS.bytes >> (number / 2000), ..BOUNDS };
-        node.append();
-        while node.store.step(bounds, node.unix_us).unwrap_or(false) {}
+        node.settle_within(bounds);
     }
     assert_eq!(node.read(&all_of("s.quiet")), Vec::from_iter(1..=10));
     assert_eq!(node.read(&all_of("s.loud")).first(), Some(&0));
@@ -233,8 +256,7 @@ fn many_services_that_are_not_loud_leave_a_quieter_one_its_entries() {
     node.write("quiet.t", 20);
     for number in 0..1000 {
         node.write(&format!("s{number}.t"), 3000);
-        node.append();
-        while node.store.step(Bounds { bytes: 1 << 20, ..BOUNDS }, node.unix_us).unwrap() {}
+        assert!(node.settle_within(Bounds { bytes: 1 << 20, ..BOUNDS }));
     }
     assert!(node.read(&all_of("quiet.t")).contains(&1));
     assert_eq!(node.read(&all_of("s0.t")), [0]);
@@ -354,8 +376,7 @@ fn the_pages_of_a_search_have_each_match_once_and_the_newest_first() {
         entry.unix_us -= 10 * node.dice.random_range(0..100);
         times.push((entry.place(), count_in(&entry)));
         node.buffer.add(&id("s.t"), entry);
-        node.append();
-        while node.store.step(bounds, node.unix_us).unwrap() {}
+        assert!(node.settle_within(bounds));
     }
     times.sort();
     for (every, limit, pages_min) in [(1, 7, 400), (1400, 1000, 3)] {

@@ -1,11 +1,15 @@
 //! The log's work on the disk, in steps of one segment, so that readers get their turns between them.
+//!
+//! A chore that fails holds up no other: the open table always gets room, and a log that cannot be written still shrinks.
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::time::Duration;
 
+use torpor_model::WallInterval;
+
 use crate::eviction::{Account, Eviction};
-use crate::segment::Segment;
+use crate::segment::{End, Segment};
 use crate::store::LogStore;
 use crate::table::Table;
 
@@ -19,39 +23,107 @@ pub struct Bounds {
     pub keep: Duration,
 }
 
+/// Eviction begins at the first of these parts of the bound, and leaves entries the second and tenants' losses the third.
+const FULL_SIXTEENTHS: u64 = 14;
+const ENTRIES_SIXTEENTHS: u64 = 12;
+const LOSSES_SIXTEENTHS: u64 = 1;
+
+/// The first is the most urgent.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Chore {
+    Remove,
+    Seal,
+    Evict,
+    RewriteOpenFile,
+    Erase,
+    Merge,
+}
+
+impl Bounds {
+    fn sixteenths(self, count: u64) -> u64 {
+        self.bytes / 16 * count
+    }
+}
+
 impl LogStore {
-    /// Does one step, and returns whether there may be another. After an error, try again later.
-    pub fn step(&mut self, bounds: Bounds, unix_us: u64) -> io::Result<bool> {
-        let (bytes, keep_us) = (self.bytes(), bounds.keep.as_micros() as u64);
-        let span_us = keep_us / KEEP_PARTS;
-        self.kept_from_us = unix_us.saturating_sub(keep_us);
-        // A later segment counts for earlier ones, which may be dated by a clock that was ahead.
-        let expired = self.segments.iter().rposition(|it| it.end.unix_us < self.kept_from_us);
-        let is_due =
-            !self.has_room() || self.open_since_us.is_some_and(|it| it.abs_diff(unix_us) > span_us);
-        if expired.is_some() {
-            self.remove(0)?;
-        } else if is_due && (bytes <= bounds.bytes || self.eviction.is_none()) {
-            self.seal()?;
-        } else if self.eviction.is_some() || bytes > bounds.bytes / 8 * 7 {
-            self.evict(bytes.saturating_sub(bounds.bytes / 4 * 3))?;
-        } else if self.must_rewrite {
-            self.rewrite_open_file()?;
-        } else if let Some(before) = self.erasures.next() {
-            self.erase(before)?;
-        } else {
-            return self.merge(span_us);
+    /// Does one step, and returns whether there may be another. If not, ask for [`LogStore::take_failure`].
+    ///
+    /// `own_us` is by the clock that dates the entries. Nothing expires while the `present` is unknown.
+    pub fn step(&mut self, bounds: Bounds, own_us: u64, present: Option<WallInterval>) -> bool {
+        if let Some(present) = present {
+            self.date_open(own_us, present);
+            self.expire(bounds.keep, present);
         }
-        Ok(true)
+        let (bytes, span_us) = (self.bytes(), bounds.keep.as_micros() as u64 / KEEP_PARTS);
+        let may = |chore| !self.failed.contains_key(&chore);
+        let is_due =
+            !self.has_room() || self.open_since_us.is_some_and(|it| it.abs_diff(own_us) > span_us);
+        let fits = bytes <= bounds.bytes || (self.eviction.is_none() && may(Chore::Evict));
+        let is_full = self.eviction.is_some() || bytes > bounds.sixteenths(FULL_SIXTEENTHS);
+        let is_stuck =
+            !self.has_room() && [Chore::Seal, Chore::Evict].into_iter().any(|it| !may(it));
+        let (chore, done) = if may(Chore::Remove) && !self.leftovers.is_empty() {
+            (Chore::Remove, self.remove_leftovers())
+        } else if may(Chore::Seal) && is_due && fits {
+            (Chore::Seal, self.seal())
+        } else if is_stuck {
+            self.halve_open();
+            return true;
+        } else if may(Chore::Evict) && is_full {
+            (Chore::Evict, self.evict(bounds))
+        } else if may(Chore::RewriteOpenFile) && self.must_rewrite {
+            (Chore::RewriteOpenFile, self.rewrite_open_file())
+        } else if let Some(before) = self.erasures.next().filter(|_| may(Chore::Erase)) {
+            (Chore::Erase, self.erase(before))
+        } else if let Some(place) = self.small_neighbours(span_us).filter(|_| may(Chore::Merge)) {
+            (Chore::Merge, self.merge(place))
+        } else {
+            return false;
+        };
+        self.failed.extend(done.err().map(|error| (chore, error)));
+        true
     }
 
-    fn remove(&mut self, place: usize) -> io::Result<()> {
-        self.files.folder.remove(&self.segments[place].name())?;
-        self.segments.remove(place);
-        Ok(())
+    /// Why some work was left undone. Later steps try that again.
+    pub fn take_failure(&mut self) -> Option<io::Error> {
+        std::mem::take(&mut self.failed).into_values().next()
     }
 
-    /// None if the segment was damaged, and is removed. The hole that it leaves shows as a loss.
+    /// So that entries which a slow clock has dated are kept as long as others.
+    fn date_open(&mut self, own_us: u64, present: WallInterval) {
+        if self.dated.number < self.end.number {
+            let is_from_before = self.end.number == self.found;
+            let age_us = if is_from_before { own_us.saturating_sub(self.end.unix_us) } else { 0 };
+            let unix_us = (present.start_of_wait() * 1000).saturating_sub(age_us);
+            self.dated = End { unix_us: unix_us.max(self.dated.unix_us), ..self.end };
+        }
+    }
+
+    /// Only the oldest segments go, each by its own date. One that is dated in the future takes that of the next.
+    fn expire(&mut self, keep: Duration, present: WallInterval) {
+        let keep_ms = keep.as_millis() as u64;
+        self.kept_from_us = present.earliest_ms.saturating_sub(keep_ms) * 1000;
+        let segments = self.segments.iter().enumerate();
+        let credible = segments.filter_map(|(place, it)| Some((place, it.date_ms(present)?)));
+        let expired = credible.take_while(|(_, date_ms)| present.has_passed(date_ms + keep_ms));
+        if let Some((last, _)) = expired.last() {
+            self.leftovers.extend(self.segments.drain(..=last).map(|it| it.name()));
+        }
+    }
+
+    fn discard(&mut self, place: usize) {
+        self.leftovers.push(self.segments.remove(place).name());
+    }
+
+    fn remove_leftovers(&mut self) -> io::Result<()> {
+        let mut removed = Ok(());
+        self.leftovers.retain(|name| {
+            self.files.folder.remove(name).map_err(|error| removed = Err(error)).is_err()
+        });
+        removed
+    }
+
+    /// None if the segment was damaged, and is discarded. The hole that it leaves shows as a loss.
     fn unless_damaged<T>(&mut self, place: usize, read: io::Result<T>) -> io::Result<Option<T>> {
         match read {
             Err(error)
@@ -60,19 +132,15 @@ impl LogStore {
                     ErrorKind::InvalidData | ErrorKind::NotFound | ErrorKind::UnexpectedEof
                 ) =>
             {
-                self.remove(place).map(|()| None)
+                self.discard(place);
+                Ok(None)
             }
             other => other.map(Some),
         }
     }
 
-    /// With each one's part of the segment's charge.
     fn accounts(&mut self, place: usize) -> io::Result<Option<BTreeMap<Account, u64>>> {
-        let segment = &self.segments[place];
-        let (charge, weight) = (segment.charge(), segment.weight.max(1));
-        let mut accounts = self.unless_damaged(place, segment.accounts(&self.files))?;
-        accounts.iter_mut().flatten().for_each(|(_, it)| *it = (*it * charge).div_ceil(weight));
-        Ok(accounts)
+        self.unless_damaged(place, self.segments[place].accounts(&self.files))
     }
 
     fn table(&mut self, place: usize) -> io::Result<Option<Table>> {
@@ -84,8 +152,11 @@ impl LogStore {
         let Segment { after, end, .. } = self.segments[place];
         let write = |it: &LogStore| Segment::write(table, (after, end), it.weight_max, &it.files);
         match write(self) {
-            Err(error) if error.kind() == ErrorKind::StorageFull => {
-                self.remove(place)?;
+            Err(error)
+                if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) =>
+            {
+                self.files.folder.remove(&self.segments[place].name())?;
+                self.segments.remove(place);
                 let segment = write(self)?;
                 self.segments.insert(place, segment);
             }
@@ -94,45 +165,67 @@ impl LogStore {
         Ok(())
     }
 
-    fn evict(&mut self, excess_bytes: u64) -> io::Result<()> {
+    /// A pass goes on beyond a segment that fails it, and tells of that at its end.
+    fn evict(&mut self, bounds: Bounds) -> io::Result<()> {
         let mut eviction = self.eviction.take().unwrap_or_default();
-        let goes_on = self.go_on(&mut eviction, excess_bytes);
-        self.eviction = (!matches!(goes_on, Ok(false))).then_some(eviction);
-        goes_on.map(drop)
+        let place = self.segments.partition_point(|it| it.end.number <= eviction.reached);
+        let goes_on = match self.segments.get(place) {
+            Some(segment) => {
+                eviction.reached = segment.end.number;
+                eviction.failure = self.visit(place, &mut eviction).err().or(eviction.failure);
+                !eviction.is_cutting || eviction.has_debts()
+            }
+            None if eviction.is_cutting => false,
+            None => {
+                let [entries, losses, full] =
+                    [ENTRIES_SIXTEENTHS, LOSSES_SIXTEENTHS, FULL_SIXTEENTHS]
+                        .map(|it| bounds.sixteenths(it));
+                eviction.plan(entries, losses);
+                // What is left to take the room is nobody's, or cannot be read.
+                if !eviction.has_debts() && self.bytes() > full {
+                    self.discard(0);
+                }
+                eviction.has_debts()
+            }
+        };
+        if !goes_on {
+            return eviction.failure.map_or(Ok(()), Err);
+        }
+        self.eviction = Some(eviction);
+        Ok(())
     }
 
-    fn go_on(&mut self, eviction: &mut Eviction, excess_bytes: u64) -> io::Result<bool> {
-        let place = self.segments.partition_point(|it| it.end.number <= eviction.reached);
-        let Some(reached) = self.segments.get(place).map(|it| it.end.number) else {
-            if eviction.is_cutting {
-                return Ok(false);
-            }
-            eviction.plan(excess_bytes);
-            // Only losses are left to take the room.
-            if eviction.bytes.is_empty() && excess_bytes > 0 {
-                self.remove(0)?;
-            }
-            return Ok(!eviction.bytes.is_empty());
+    /// Counts a segment, or cuts it.
+    fn visit(&mut self, place: usize, eviction: &mut Eviction) -> io::Result<()> {
+        let Some(accounts) = self.accounts(place)? else { return Ok(()) };
+        let segment = &self.segments[place];
+        let (bytes, weight) = (segment.charge(), segment.weight.max(1));
+        let charge = |part: u64| (part * bytes).div_ceil(weight);
+        let losses_bytes = match segment.has_tenants_losses {
+            true => charge(weight.saturating_sub(accounts.values().sum())),
+            false => 0,
         };
-        let mut accounts = self.accounts(place)?.unwrap_or_default();
-        if eviction.is_cutting {
-            accounts.retain(|account, _| eviction.bytes.contains_key(account));
-            if !accounts.is_empty()
-                && let Some(mut table) = self.table(place)?
-            {
-                eviction.cut(&mut table, self.weight_max);
-                self.rewrite(place, &table)?;
+        if !eviction.is_cutting {
+            eviction.losses_bytes += losses_bytes;
+            for (account, weight) in accounts {
+                *eviction.bytes.entry(account).or_default() += charge(weight);
             }
+            return Ok(());
         }
-        for (account, bytes) in accounts {
-            let held = eviction.bytes.entry(account.clone()).or_default();
-            *held = if eviction.is_cutting { held.saturating_sub(bytes) } else { *held + bytes };
-            if *held == 0 {
-                eviction.bytes.remove(&account);
+        let pools = eviction.losses_bytes > 0 && losses_bytes > 0;
+        if (pools || accounts.keys().any(|it| eviction.bytes.contains_key(it)))
+            && let Some(mut table) = self.table(place)?
+        {
+            let debt = |it: &Account| Some((it.clone(), *eviction.bytes.get(it)?));
+            let debts = Vec::from_iter(accounts.keys().filter_map(debt));
+            eviction.cut(&mut table, self.weight_max, charge);
+            if pools {
+                table.pool_losses();
             }
+            self.rewrite(place, &table).inspect_err(|_| eviction.bytes.extend(debts))?;
+            eviction.losses_bytes = eviction.losses_bytes.saturating_sub(losses_bytes);
         }
-        eviction.reached = reached;
-        Ok(!eviction.is_cutting || !eviction.bytes.is_empty())
+        Ok(())
     }
 
     fn erase(&mut self, before: u64) -> io::Result<()> {
@@ -150,22 +243,24 @@ impl LogStore {
         Ok(())
     }
 
-    /// Joins two neighbours that eviction has left small, and returns whether there were any.
-    fn merge(&mut self, span_us: u64) -> io::Result<bool> {
-        let fit = |[a, b]: &[Segment; 2]| {
-            a.end == b.after
+    /// The first of two that eviction has left small.
+    fn small_neighbours(&self, span_us: u64) -> Option<usize> {
+        self.segments.array_windows().position(|[a, b]| {
+            a.end.number == b.after.number
                 && a.weight + b.weight <= self.weight_max / 2
                 && a.after.unix_us.abs_diff(b.end.unix_us) <= span_us
-        };
-        let Some(place) = self.segments.array_windows().position(fit) else { return Ok(false) };
+        })
+    }
+
+    fn merge(&mut self, place: usize) -> io::Result<()> {
         if let Some(mut table) = self.table(place)?
             && let Some(later) = self.table(place + 1)?
         {
             table.append(later);
             let ends = (self.segments[place].after, self.segments[place + 1].end);
             self.segments[place + 1] = Segment::write(&table, ends, self.weight_max, &self.files)?;
-            self.files.folder.remove(&self.segments.remove(place).name())?;
+            self.discard(place);
         }
-        Ok(true)
+        Ok(())
     }
 }

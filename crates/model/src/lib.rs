@@ -51,4 +51,4 @@ pub use name::{CallKey, Name, ServiceId};
 pub use outcome::{Code, Executed, Outcome, OutcomeKind, Problem};
 pub use schedule::Schedule;
 pub use text::Invalid;
-pub use time::{Instant, MachineTime};
+pub use time::{Instant, MachineTime, WallInterval};

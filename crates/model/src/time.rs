@@ -1,4 +1,4 @@
-//! A reading of one machine's monotonic clock.
+//! Readings of one machine's monotonic clock, and what the wall clocks of several say together.
 
 use std::ops::{Add, Sub};
 use std::time::Duration;
@@ -26,6 +26,38 @@ pub struct MachineTime(pub Instant);
 
 impl MachineTime {
     pub const NEVER: MachineTime = MachineTime(Instant::NEVER);
+}
+
+/// The present lies within it, if most wall clocks are right. It is wide while they disagree.
+///
+/// It has no default: where too few clocks are heard there is none, and whatever needs one waits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WallInterval {
+    pub earliest_ms: u64,
+    pub latest_ms: u64,
+}
+
+impl WallInterval {
+    pub fn at(unix_ms: u64) -> WallInterval {
+        WallInterval { earliest_ms: unix_ms, latest_ms: unix_ms }
+    }
+
+    pub fn has_passed(self, unix_ms: u64) -> bool {
+        unix_ms <= self.earliest_ms
+    }
+
+    /// A wait that counts from this, and ends once it [has passed](Self::has_passed), is never too short.
+    pub fn start_of_wait(self) -> u64 {
+        self.latest_ms
+    }
+
+    pub fn after(self, span: Duration) -> WallInterval {
+        let span_ms = span.as_millis() as u64;
+        WallInterval {
+            earliest_ms: self.earliest_ms + span_ms,
+            latest_ms: self.latest_ms + span_ms,
+        }
+    }
 }
 
 fn nanos(duration: Duration) -> u64 {

@@ -1,6 +1,6 @@
 //! Keeps guests' lines and records of calls on the node's disk, on a thread of its own.
 //!
-//! Writers add to buffers, which the thread empties a few times a second and before each read. Readers take turns by
+//! Writers add to buffers, which the thread empties a few times a second, when one fills, and before each read. Readers take turns by
 //! tenant. The thread's own work on the disk is paced, and the logs shrink as the disk fills.
 
 mod config;
@@ -20,7 +20,7 @@ use torpor_fair::FairQueue;
 use torpor_logs::{Bounds, Buffer, Entry, LogStore, Opening};
 use torpor_model::logs::CallOutput;
 use torpor_model::secret::SecretKey;
-use torpor_model::{Instant, Name, ServiceId};
+use torpor_model::{Instant, Name, ServiceId, WallInterval};
 
 pub use self::config::LogsConfig;
 use self::folder::DiskFolder;
@@ -38,7 +38,7 @@ const ROOM_PARTS: u64 = 16;
 const APPEND_AFTER: Duration = Duration::from_millis(250);
 /// Beyond this, the buffers fill and drop what the loudest tenants write.
 const BYTES_PER_SECOND: u64 = 16 << 20;
-/// Readers have the buffers emptied early, until that is so far ahead of the pace.
+/// The buffers are not emptied while that is so far ahead of the pace.
 const BURST: Duration = Duration::from_secs(2);
 /// Upkeep rests so many times as long as it has worked.
 const REST_FACTOR: u32 = 3;
@@ -59,12 +59,13 @@ pub(crate) struct LogKeeper {
 struct Shared {
     lines: Mutex<Buffer>,
     calls: Mutex<Buffer>,
+    present: Mutex<Option<WallInterval>>,
     dropped: AtomicU64,
     disk_bytes: AtomicU64,
 }
 
 enum Order {
-    /// A buffer was empty, and is no longer.
+    /// A buffer was empty and is no longer, or it has come due.
     Wake,
     Task(Task),
     Close(Sender<()>),
@@ -86,8 +87,8 @@ pub(crate) struct Setup<'a> {
     pub buffer_bytes: usize,
 }
 
-fn lock(buffer: &Mutex<Buffer>) -> MutexGuard<'_, Buffer> {
-    buffer.lock().expect("a panic ends the process")
+fn lock<T>(shared: &Mutex<T>) -> MutexGuard<'_, T> {
+    shared.lock().expect("a panic ends the process")
 }
 
 fn unix_us() -> u64 {
@@ -97,8 +98,9 @@ fn unix_us() -> u64 {
 impl LogKeeper {
     pub fn start(setup: Setup, inputs: Inputs) -> anyhow::Result<LogKeeper> {
         let buffer = || Mutex::new(Buffer::new(setup.buffer_bytes / 2));
-        let (dropped, disk_bytes) = Default::default();
-        let shared = Arc::new(Shared { lines: buffer(), calls: buffer(), dropped, disk_bytes });
+        let (present, dropped, disk_bytes) = Default::default();
+        let shared =
+            Arc::new(Shared { lines: buffer(), calls: buffer(), present, dropped, disk_bytes });
         let (orders, queue) = crossbeam_channel::bounded(TASKS_MAX);
         let (keeper, data) = (LogKeeper { shared: shared.clone(), orders }, setup.data.to_owned());
         let Setup { config, key, past, .. } = setup;
@@ -142,11 +144,15 @@ impl LogKeeper {
     /// `add` returns how many entries it dropped.
     fn fill(&self, buffer: &Mutex<Buffer>, add: impl FnOnce(&mut Buffer) -> usize) {
         let mut buffer = lock(buffer);
-        let was_empty = buffer.is_empty();
+        let before = (buffer.is_empty(), buffer.is_due());
         self.shared.dropped.fetch_add(add(&mut buffer) as u64, Relaxed);
-        if was_empty && !buffer.is_empty() {
+        if before != (buffer.is_empty(), buffer.is_due()) {
             let _is_awake = self.orders.try_send(Order::Wake);
         }
+    }
+
+    pub fn set_present(&self, present: Option<WallInterval>) {
+        *lock(&self.shared.present) = present;
     }
 
     pub fn ask(&self, task: Task) {
@@ -204,17 +210,17 @@ impl Thread {
                 }
             }
             while self.reads.pop_due(now()).is_some() {}
-            if now() >= self.append_at || (!self.reads.is_empty() && self.paced_to < now() + BURST)
-            {
+            if !self.reads.is_empty() && self.paced_to < now() + BURST {
                 self.append(false);
             }
-            if self.append_at == Instant::NEVER
-                && !(lock(&self.shared.lines).is_empty() && lock(&self.shared.calls).is_empty())
-            {
-                self.append_at = (now() + APPEND_AFTER).max(self.paced_to);
+            self.plan_append();
+            if now() >= self.append_at {
+                self.append(false);
+                self.plan_append();
             }
             if now() >= self.step_at {
                 self.step();
+                self.plan_append();
             }
             if let Some((tenant, read)) = self.reads.pop() {
                 let began = now();
@@ -236,6 +242,18 @@ impl Thread {
             None => {
                 self.logs.carry_out(task, clock().unix);
                 self.append(true);
+            }
+        }
+    }
+
+    fn plan_append(&mut self) {
+        let StoredLogs { lines, calls } = &self.logs;
+        for (log, buffer) in [(lines, &self.shared.lines), (calls, &self.shared.calls)] {
+            let buffer = lock(buffer);
+            let wait =
+                if buffer.is_due() && log.has_room() { Duration::ZERO } else { APPEND_AFTER };
+            if !buffer.is_empty() {
+                self.append_at = self.append_at.min((now() + wait).max(self.paced_to - BURST));
             }
         }
     }
@@ -272,7 +290,9 @@ impl Thread {
             .or_else(|_| rustix::fs::statvfs(&self.data));
         let free = disk.map_or(u64::MAX, |it| it.f_bavail * it.f_frsize);
         let bytes = self.config.disk().min(free.saturating_add(held) / ROOM_PARTS);
-        let stepped = self.logs.step(Bounds { bytes, keep: self.config.keep() }, clock().unix);
+        let (bounds, present) =
+            (Bounds { bytes, keep: self.config.keep() }, *lock(&self.shared.present));
+        let stepped = self.logs.step(bounds, clock().unix, present);
         self.shared.disk_bytes.store(self.logs.lines.bytes() + self.logs.calls.bytes(), Relaxed);
         self.step_at = now()
             + match &stepped {
@@ -280,10 +300,10 @@ impl Thread {
                 Ok(false) => IDLE_PAUSE,
                 Err(_) => RETRY_AFTER,
             };
-        if let (false, Err(error)) =
-            (std::mem::replace(&mut self.has_failed, stepped.is_err()), stepped)
-        {
-            warn(&error);
+        match stepped {
+            Ok(goes_on) => self.has_failed &= goes_on,
+            Err(error) if !std::mem::replace(&mut self.has_failed, true) => warn(&error),
+            Err(_) => {}
         }
     }
 

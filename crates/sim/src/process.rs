@@ -299,6 +299,7 @@ impl World {
                 self.disconnect_server(node, id);
             }
             Effect::Map(_) => {}
+            Effect::Present(present) => self.note_present(node, present),
             Effect::Printed(output) => self.record_output(node, &output),
             Effect::ReadLines(read) => self.use_logs(node, Task::ReadLines(read)),
             Effect::Upgrade(effect) => self.upgrade_effect(node, effect),

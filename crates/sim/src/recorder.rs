@@ -9,7 +9,7 @@ use torpor_core::telemetry::stored::{StoredLogs, Task, add_lines};
 use torpor_logs::{Bounds, Buffer, LogStore, Opening};
 use torpor_model::call::requests::Origin;
 use torpor_model::logs::CallOutput;
-use torpor_model::{Generation, MachineTime, Name, ServiceId};
+use torpor_model::{Generation, MachineTime, Name, ServiceId, WallInterval};
 use torpor_state::map::NodeId;
 
 use crate::dice::ms;
@@ -28,6 +28,7 @@ pub struct Recorder {
     logs: StoredLogs,
     lines: Buffer,
     calls: Buffer,
+    present: Option<WallInterval>,
 }
 
 impl Recorder {
@@ -37,7 +38,7 @@ impl Recorder {
         {
             log.append(buffer.take(), unix.as_micros() as u64).expect("the folder has room");
         }
-        while self.logs.step(BOUNDS, unix).expect("the folder has room") {}
+        while self.logs.step(BOUNDS, unix, self.present).expect("the folder has room") {}
     }
 
     fn append_if_due(&mut self, unix: Duration) {
@@ -63,7 +64,12 @@ impl World {
             logs: StoredLogs { lines, calls },
             lines: Buffer::new(BUFFER_BYTES_MAX),
             calls: Buffer::new(BUFFER_BYTES_MAX),
+            present: None,
         }
+    }
+
+    pub fn note_present(&mut self, node: NodeId, present: Option<WallInterval>) {
+        self.process(node).recorder.present = present;
     }
 
     pub fn record_call(&mut self, node: NodeId, service: ServiceId, record: Record) {

@@ -37,10 +37,16 @@ pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()
     let (client, path) = (settings.client()?, service_path(&arguments.service.id(settings)?));
     let url = url(&path, arguments.since, arguments.until);
     let limit = arguments.since.map_or(arguments.lines, |_| PAGE_ITEMS_MAX as u64);
-    let page: LogPage = client.get(format!("{url}limit={limit}")).await?;
+    let mut page: LogPage = client.get(format!("{url}limit={limit}")).await?;
     if page.items.is_empty() {
         // A mistyped name should not look like a quiet service.
         client.get::<serde::de::IgnoredAny>(path.clone()).await?;
+    }
+    if arguments.since.is_none() && std::mem::take(&mut page.more) {
+        let count = page.items.len();
+        output::progress(format_args!(
+            "warning: the lines are long, so only the last {count} fit; --since prints earlier ones"
+        ));
     }
     print(&client, &url, page, arguments.follow, settings).await
 }

@@ -1,13 +1,16 @@
-//! The time that a leader gives to changes, jobs and keys. Schedules, delays and lives start from it, and it orders the audit trail.
+//! The time that a leader gives to changes, jobs, keys and usage. Schedules, delays and lives start from it, and it orders the audit trail.
 //!
 //! The clock of the node that took the request never counts by itself.
+
+use std::time::Duration;
 
 use torpor_model::api::Change;
 use torpor_model::call::job::JobOp;
 use torpor_model::key_value::KeyValueOp;
+use torpor_model::tenant::Day;
 use torpor_model::{Code, Executed, Problem};
 use torpor_state::planted::Bug;
-use torpor_state::{Command, Query};
+use torpor_state::{Command, Query, TenantAction, TenantCommand};
 
 use super::{Doubt, Scheduler, WallTime};
 use crate::io::Io;
@@ -63,6 +66,12 @@ impl Scheduler {
             Command::Jobs(it) => (&mut it.unix_ms, false),
             Command::Change(it) => (&mut it.unix_ms, may_start_schedule(&it.change)),
             Command::Prune(it) => (&mut it.unix_ms, false),
+            Command::Tenant(TenantCommand { action: TenantAction::OnDay(day, report), .. }) => {
+                if matches!(&**report, TenantAction::Report { usage, .. } if !usage.is_empty()) {
+                    *day = self.today(requester, io)?;
+                }
+                return Ok(());
+            }
             Command::Tenant(it) => match it.action.unix_ms() {
                 Some(unix_ms) => (unix_ms, false),
                 None => return Ok(()),
@@ -75,7 +84,19 @@ impl Scheduler {
 
     /// Of a job's delay or a key's life, which must not end early.
     fn start_of_wait(&mut self, requester: Requester, io: &Io) -> Result<u64, Undated> {
-        self.time(requester, true, io)?.no_earlier_ms(self.group, io).ok_or(Undated::ForNow)
+        let time = self.time(requester, true, io)?;
+        let start_ms = time.interval(self.group, io).start_of_wait();
+        (!time.has_just_jumped(io)).then_some(start_ms).ok_or(Undated::ForNow)
+    }
+
+    /// A bill stays for good, so it waits while the clocks dispute the day.
+    fn today(&mut self, requester: Requester, io: &Io) -> Result<Day, Undated> {
+        let time = self.time(requester, false, io)?;
+        let today = Day::at(time.unix);
+        match today == Day::at(Duration::from_millis(time.latest_ms)) {
+            true => Ok(today),
+            false => Ok(Day::at(self.time(requester, true, io)?.unix)),
+        }
     }
 
     fn time(

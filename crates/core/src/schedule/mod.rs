@@ -49,9 +49,9 @@ const TAKEN_TICKS_MAX: usize = 256;
 const SET_BACK_MIN_MS: u64 = 60_000;
 /// Readings that were delayed look like clocks that are wrong or were set back, but do not last.
 const LASTING_TICKS: u32 = 20;
-/// After a restore or a recovery, a replica gets this long to bear out the operator's clock.
+/// After a restore or a recovery, a replica gets this long to tell its clock.
 const UNHEARD_TICKS_MAX: u32 = 50;
-/// If that clock is no further ahead than this, they wait for it instead.
+/// After a recovery, schedules wait for the operator's clock instead, if that is no further ahead than this.
 const OUTWAITED_MS: u64 = 60_000;
 /// How long outcomes are gathered, unless a batch is full or claims wait for room.
 const RECORD_AFTER: Duration = Duration::from_millis(50);
@@ -122,8 +122,10 @@ enum Inherited {
 #[derive(PartialEq, Eq)]
 enum Resuming {
     No,
-    /// Its time is behind the operator's, and nothing tells which is right.
+    /// Its time is behind another clock's, and nothing tells which is right.
     Waits,
+    /// A replica's clock may yet be heard.
+    Listens,
     By(ScheduleCommand),
 }
 
@@ -224,12 +226,26 @@ impl Scheduler {
         if open.is_ahead_of(latest_ms) {
             return Resuming::No;
         }
-        let is_refuted = !time.is_alone
-            && WallTime::are_all_before(open.operator_ms, self.group, io)
-            && (WallTime::are_all_known(self.group, io)
-                || self.ticks >= UNHEARD_TICKS_MAX && latest_ms + OUTWAITED_MS < open.operator_ms);
-        if latest_ms < open.operator_ms && !is_refuted {
-            return Resuming::Waits;
+        let foremost_ms = WallTime::foremost_ms(self.group, io).unwrap_or(latest_ms);
+        let are_all_known = WallTime::are_all_known(self.group, io);
+        let is_heard_out = self.ticks >= UNHEARD_TICKS_MAX;
+        if self.group.is_after_recovery() {
+            // The survivors' clocks are those that fired the ticks, and no recovery can be made again. So they may outvote.
+            let is_refuted = !time.is_alone
+                && foremost_ms < open.operator_ms
+                && (are_all_known || is_heard_out && latest_ms + OUTWAITED_MS < open.operator_ms);
+            if latest_ms < open.operator_ms && !is_refuted {
+                return Resuming::Waits;
+            }
+        } else {
+            // Any one clock may be the only right one. A replica's counts as it read when this term began.
+            let term_ms = u64::from(self.ticks) * TICK.as_millis() as u64;
+            if latest_ms < open.operator_ms.max(foremost_ms.saturating_sub(term_ms)) {
+                return Resuming::Waits;
+            }
+            if !are_all_known && !is_heard_out {
+                return Resuming::Listens;
+            }
         }
         Resuming::By(ScheduleCommand::Resume { reached_ms, latest_ms, is_alone: time.is_alone })
     }
@@ -308,7 +324,7 @@ impl Scheduler {
         if self.outlook.resumption.is_some() {
             match self.resumption(WallTime::agreed(self.group, io).ok()?, io) {
                 Resuming::By(command) => return Some(command),
-                Resuming::Waits => return None,
+                Resuming::Waits | Resuming::Listens => return None,
                 Resuming::No => {}
             }
         }

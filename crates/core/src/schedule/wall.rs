@@ -5,24 +5,27 @@
 //!
 //! This is the one place that says which clock counts. Ticks are claimed by `WallTime::of`, which is never
 //! too late. What needs the present itself, such as the start of a schedule, asks `WallTime::agreed`, and
-//! waits or refuses while there is none.
+//! waits or refuses while there is none. Waits and expiries go by a [`WallInterval`].
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::time::Duration;
 
 use torpor_model::cron::UNIX_SECONDS_MAX;
-use torpor_model::{Instant, MachineTime};
+use torpor_model::{Instant, MachineTime, WallInterval};
 use torpor_state::Present;
 use torpor_state::map::{GroupId, NodeId};
 
 use crate::config::{LEASE, TICK, max_elapsed};
+use crate::event::Effect;
 use crate::io::Io;
 use crate::wire::MembershipMessage;
 
 /// Clocks that are further apart than this disagree.
 const DISPUTE: Duration = Duration::from_secs(1);
 const REPLICAS_TO_OUTVOTE: usize = 3;
+/// How often the time is told to the driver, and to members that follow no group. A reading lasts for a lease.
+const TELL_EVERY: Duration = Duration::from_secs(1);
 
 /// The latest reading of each member.
 #[derive(Default)]
@@ -45,6 +48,8 @@ pub(crate) struct FreshClock {
     last: Option<(Duration, MachineTime)>,
     /// When it last got far ahead of the machine's clock, by such a pause or by being set.
     jumped: Option<MachineTime>,
+    /// When the time is next told.
+    tell_at: Instant,
 }
 
 #[derive(Clone, Copy)]
@@ -130,13 +135,6 @@ impl WallClocks {
     pub fn read(&self, node: NodeId, now: Instant) -> Option<Duration> {
         self.0.get(&node).filter(|it| now - it.arrived < LEASE)?;
         self.recall(node, now)
-    }
-
-    /// Of all clocks that are heard, for what concerns no group. Of two it is the later.
-    pub fn median(&self, now: Instant) -> Option<Duration> {
-        let mut readings: Vec<_> = self.0.keys().filter_map(|it| self.read(*it, now)).collect();
-        readings.sort_unstable();
-        readings.get(readings.len() / 2).copied()
     }
 
     /// What a node's clock would read if it had not been set since it was last heard.
@@ -229,15 +227,33 @@ impl Voters {
 impl Io {
     pub fn share_wall_clock(&mut self) {
         let Some(unix) = self.wall_clocks.read(self.config.node, self.now) else { return };
+        let (map, own) = (self.config.map.clone(), self.config.node);
         self.peers.send_within_groups(&MembershipMessage::WallClock(unix).into());
-        let few =
-            self.config.map.shards.iter().filter(|it| it.replicas.len() < REPLICAS_TO_OUTVOTE);
-        let nodes: BTreeSet<_> = few.flat_map(|shard| shard.replicas.iter().copied()).collect();
+        let few = map.shards.iter().filter(|it| it.replicas.len() < REPLICAS_TO_OUTVOTE);
+        let mut nodes: BTreeSet<_> = few.flat_map(|shard| shard.replicas.iter().copied()).collect();
+        if self.now >= self.fresh_clock.tell_at {
+            self.fresh_clock.tell_at = self.now + TELL_EVERY;
+            let present = self.present();
+            self.effects.push(Effect::Present(present));
+            if map.root.replicas.contains(&own) {
+                let in_use = map.nodes_in_use();
+                nodes.extend(map.members.iter().map(|it| it.id).filter(|it| !in_use.contains(it)));
+            }
+        }
         for node in nodes {
-            if node != self.config.node && self.peers.is_present(node, self.now) {
+            if node != own && self.peers.is_present(node, self.now) {
                 self.peers.send(node, MembershipMessage::WallClock(unix));
             }
         }
+    }
+
+    /// For what concerns no group: by the first of the node's own that knows the time, or else by the root.
+    pub fn present(&self) -> Option<WallInterval> {
+        let map = &self.config.map;
+        map.followed_by(self.config.node).chain([map.root.group]).find_map(|group| {
+            let time = WallTime::likeliest(group, self)?;
+            (!time.is_alone || map.members.len() == 1).then(|| time.interval(group, self))
+        })
     }
 }
 
@@ -253,17 +269,20 @@ impl WallTime {
         io.wall_clocks.agreed(&voters, io.now)
     }
 
+    /// The time that is agreed, or else both sides of the dispute.
+    pub fn likeliest(group: GroupId, io: &Io) -> Option<WallTime> {
+        WallTime::agreed(group, io).ok().or_else(|| WallTime::of(group, io))
+    }
+
     pub fn are_all_known(group: GroupId, io: &Io) -> bool {
         io.config.map.replicas(group).iter().all(|it| io.wall_clocks.recall(*it, io.now).is_some())
     }
 
-    /// Whether no clock that counts is known to have reached `unix_ms`.
-    pub fn are_all_before(unix_ms: u64, group: GroupId, io: &Io) -> bool {
-        let Some(Voters::Replicas(voters) | Voters::Members(voters)) = Voters::of(group, io) else {
-            return false;
-        };
+    /// What the clock that is furthest ahead reads, of those that count.
+    pub fn foremost_ms(group: GroupId, io: &Io) -> Option<u64> {
+        let (Voters::Replicas(voters) | Voters::Members(voters)) = Voters::of(group, io)?;
         let recall = |node: &NodeId| io.wall_clocks.recall(*node, io.now);
-        voters.iter().filter_map(recall).all(|it| it < Duration::from_millis(unix_ms))
+        voters.iter().filter_map(recall).max().map(|it| it.as_millis() as u64)
     }
 
     fn latest(self) -> Duration {
@@ -278,18 +297,23 @@ impl WallTime {
         self.unix.as_millis() as u64
     }
 
-    /// For the start of a delay, which must not end early. Only this node's own clock shows a pause of all machines,
-    /// so that counts too if it agrees with the others. None if it has jumped ahead of readings that may be from before a pause.
-    pub fn no_earlier_ms(self, group: GroupId, io: &Io) -> Option<u64> {
-        let own = io.fresh_clock.last.map(|(unix, _)| unix).filter(|it| *it <= self.unix + DISPUTE);
-        let bound = io.wall_clocks.at_most(&Voters::of(group, io)?, self, io.now);
-        let latest_ms = own.max(bound).unwrap_or_default().as_millis() as u64;
-        self.jump(io).is_none().then_some(latest_ms.max(self.latest_ms) + 1)
+    /// Its late end allows for the readings' way. Only this node's own clock shows a pause of all machines, so that
+    /// counts too if it agrees with the others, or has just jumped ahead of readings that may be from before a pause.
+    pub fn interval(self, group: GroupId, io: &Io) -> WallInterval {
+        let counts = |unix: &Duration| *unix <= self.unix + DISPUTE || self.has_just_jumped(io);
+        let own = io.fresh_clock.last.map(|(unix, _)| unix).filter(counts);
+        let bound = Voters::of(group, io).and_then(|it| io.wall_clocks.at_most(&it, self, io.now));
+        let latest = own.into_iter().chain(bound).fold(self.latest(), Duration::max);
+        WallInterval { earliest_ms: self.unix_ms(), latest_ms: latest.as_millis() as u64 + 1 }
+    }
+
+    pub fn has_just_jumped(self, io: &Io) -> bool {
+        self.jump(io).is_some()
     }
 
     /// How far this node's clock is ahead, if it has only just jumped there.
     fn jump(self, io: &Io) -> Option<Duration> {
-        let FreshClock { last, jumped } = io.fresh_clock;
+        let FreshClock { last, jumped, .. } = io.fresh_clock;
         let ahead = last?.0.saturating_sub(self.unix);
         (ahead > DISPUTE && io.on_machine(io.now).0 - jumped?.0 < LEASE).then_some(ahead)
     }

@@ -94,6 +94,8 @@ struct Reader {
     gaps: BTreeMap<NodeId, GapCause>,
     /// Lines were left out, and those of the page are whole only up to this time.
     whole_until_us: Option<u64>,
+    /// The same for the last lines, which are whole only from this time.
+    whole_from_us: Option<u64>,
 }
 
 impl OfTenant for Reader {
@@ -178,7 +180,7 @@ fn send(to: NodeId, message: LogMessage, io: &mut Io) {
 
 impl Reader {
     fn new(id: RequestId, tenant: Name, wants_last: bool, limit: usize) -> Reader {
-        let (next, unanswered, absent, lines, gaps, whole_until_us) = Default::default();
+        let (next, unanswered, absent, lines, gaps) = Default::default();
         Reader {
             id,
             tenant,
@@ -189,7 +191,8 @@ impl Reader {
             absent,
             lines,
             gaps,
-            whole_until_us,
+            whole_until_us: None,
+            whole_from_us: None,
         }
     }
 
@@ -203,6 +206,9 @@ impl Reader {
             let last_us = lines.iter().map(|it| it.unix_us).max().filter(|_| has_more);
             self.whole_until_us =
                 self.whole_until_us.into_iter().chain([last_us.unwrap_or(u64::MAX)]).min();
+        }
+        if self.wants_last && has_more {
+            self.whole_from_us = self.whole_from_us.max(lines.iter().map(|it| it.unix_us).min());
         }
         self.next.0.insert(node.0.into(), Position { boot: incarnation, number });
         let mut lists = [
@@ -226,6 +232,7 @@ impl Reader {
         }
         if self.wants_last {
             self.lines.reverse();
+            self.lines.retain(|(.., line)| Some(line.unix_us) >= self.whole_from_us);
         }
     }
 
@@ -235,6 +242,7 @@ impl Reader {
             let member = map.member(node).or_else(|| map.removed.iter().find(|it| it.id == node));
             member.map(|member| member.name.clone())
         };
+        let is_cut_short = self.whole_from_us.is_some() && self.lines.len() < self.limit;
         let mut items = Vec::new();
         for (node, incarnation, line) in self.lines {
             let Line { number, unix_us, generation, printed } = line;
@@ -266,7 +274,7 @@ impl Reader {
         let silent = self.unanswered.into_iter().filter_map(name).collect();
         let gap = |(node, cause)| Some(Gap { node: name(node)?, cause });
         let gaps = self.gaps.into_iter().filter_map(gap).collect();
-        let (next, more) = (self.next, self.whole_until_us.is_some());
+        let (next, more) = (self.next, self.whole_until_us.is_some() || is_cut_short);
         let reply = Ok(ControlReply::Logs(LogPage { items, gaps, next, more, silent }));
         io.effects.push(Effect::ControlReply { id: self.id, reply });
     }
@@ -282,6 +290,11 @@ mod tests {
 
     /// The times on a page of three lines, if two nodes printed at these.
     fn page(wants_last: bool, printed: [&[u64]; 2]) -> Vec<u64> {
+        cut_page(wants_last, printed, None)
+    }
+
+    /// The same, if the excerpt of the node that is `cut` had no room for more.
+    fn cut_page(wants_last: bool, printed: [&[u64]; 2], cut: Option<NodeId>) -> Vec<u64> {
         let nodes = [NodeId(1), NodeId(2)];
         let mut reader = Reader::new(RequestId(0), "t".parse().unwrap(), wants_last, 3);
         reader.unanswered = nodes.into();
@@ -301,9 +314,16 @@ mod tests {
                 printed: printed.clone(),
             };
             let lines = (1..).zip(times).map(line).collect();
-            reader.merge(node, Excerpt { lines, boot: 0, number: 0, gap: None, has_more: false });
+            let has_more = cut == Some(node);
+            reader.merge(node, Excerpt { lines, boot: 0, number: 0, gap: None, has_more });
         }
         reader.lines.iter().map(|(.., line)| line.unix_us).collect()
+    }
+
+    #[test]
+    fn no_earlier_lines_take_the_place_of_those_that_a_node_has_left_out() {
+        assert_eq!(cut_page(true, [&[7], &[1, 2, 8]], Some(NodeId(1))), [7, 8]);
+        assert_eq!(cut_page(true, [&[1, 2, 8], &[7]], Some(NodeId(2))), [7, 8]);
     }
 
     #[test]

@@ -11,7 +11,7 @@ use torpor_model::activation::ActivationId;
 use torpor_model::call::CallUid;
 use torpor_model::call::requests::RequestRecord;
 use torpor_model::logs::{CallOutput, Stream, TraceId};
-use torpor_model::{Generation, Name};
+use torpor_model::{Generation, Name, WallInterval};
 
 use super::calls::{Clock, Kind, Question, Record, Report, Survey, Surveyed};
 use super::logs::{Excerpt, Line, LineRead, LinesRead, Start};
@@ -109,12 +109,20 @@ impl StoredLogs {
         None
     }
 
-    /// One step of each log's upkeep. Returns whether there may be another.
-    pub fn step(&mut self, bounds: Bounds, unix: Duration) -> io::Result<bool> {
+    /// One step of each log's upkeep. Returns whether there may be another. A failure is told only once neither log
+    /// can go on, so that one does not hold up the other.
+    pub fn step(
+        &mut self,
+        bounds: Bounds,
+        unix: Duration,
+        present: Option<WallInterval>,
+    ) -> io::Result<bool> {
         let half = Bounds { bytes: bounds.bytes / 2, ..bounds };
-        let [lines, calls] =
-            [&mut self.lines, &mut self.calls].map(|it| it.step(half, micros(unix)));
-        Ok(lines? | calls?)
+        let StoredLogs { lines, calls } = self;
+        if lines.step(half, micros(unix), present) | calls.step(half, micros(unix), present) {
+            return Ok(true);
+        }
+        lines.take_failure().or(calls.take_failure()).map_or(Ok(false), Err)
     }
 
     fn read_lines(&mut self, LineRead { reader, boot, query, from }: LineRead) -> LinesRead {
@@ -166,9 +174,29 @@ impl StoredLogs {
 
 #[cfg(test)]
 mod tests {
+    use torpor_logs::{MemoryFolder, Opening};
+    use torpor_model::ServiceId;
     use torpor_model::call::requests::Origin;
 
     use super::*;
+
+    #[test]
+    fn a_log_that_cannot_be_written_does_not_keep_the_other_from_shrinking() {
+        let folders = [(); 2].map(|()| MemoryFolder::default());
+        folders[1].set_room(Some(0));
+        let [lines, calls] = folders.map(|folder| {
+            let opening = Opening { key: None, segment_bytes: 400, unix_us: 0, closed_at: Some(0) };
+            LogStore::open(Box::new(folder), opening)
+        });
+        let (mut logs, keep) = (StoredLogs { lines, calls }, Duration::from_secs(60));
+        for bytes in [u64::MAX, u64::MAX, 0] {
+            let (mut buffer, service) = (Buffer::new(1 << 20), ServiceId::from_host("s.t.d", "d"));
+            buffer.add(&service.unwrap(), entry(&"line", 0, Generation(1)));
+            logs.lines.append(buffer, 0).unwrap();
+            while logs.step(Bounds { bytes, keep }, Duration::ZERO, None).is_ok_and(|it| it) {}
+            assert_eq!(logs.lines.bytes() > 0, bytes > 0);
+        }
+    }
 
     /// A change of either type would hide all that nodes have stored.
     #[test]

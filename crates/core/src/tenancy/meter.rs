@@ -266,10 +266,10 @@ pub(crate) fn record_growth(tenant: &Name, bytes: i64, since: Instant, io: &mut 
 pub(crate) fn usage_of(finished: &Finished, request_bytes: usize) -> Option<Usage> {
     let response_bytes = match &finished.ending {
         Ending::Failed(problem) if problem.executed == Executed::No => return None,
-        // The call is counted once, with its guest.
-        Ending::NoFile => return None,
+        // The call starts again, and is counted then, or it is refused.
+        Ending::NoFile | Ending::TooLate | Ending::CodeUnusable => return None,
         Ending::Answered(response) => response.body.len() as u64,
-        _ => 0,
+        Ending::Failed(_) | Ending::Cancelled | Ending::AfterResponse => 0,
     };
     let usage = Usage::of_call(finished.cpu, finished.run, finished.memory_bytes);
     (finished.memory_bytes > 0).then_some(Usage {
@@ -364,8 +364,8 @@ fn send(tenant: Name, guard: Guard, io: &mut Io) {
     };
     let action =
         TenantAction::Report { node, usage, oldest: tab.oldest.unwrap_or_default(), growth };
-    let day = Day::at(io.wall_clocks.median(io.now).unwrap_or_default());
-    let action = TenantAction::OnDay(day, action.into());
+    // The tenant's leader gives it its day.
+    let action = TenantAction::OnDay(Day(0), action.into());
     let command = TenantCommand { tenant: tenant.clone(), token, action };
     let (hash, op) = (command.hash(), Op::Command(Command::Tenant(command), guard));
     super::ask(hash, op, Purpose::Report(tenant), io.now + CONTROL_TIMEOUT, io);

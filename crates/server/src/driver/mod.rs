@@ -313,6 +313,7 @@ impl Driver {
                 self.inputs.name_copies.lock().end_all(*span.end());
                 self.outputs.recorder.ask(Task::Doubt(span));
             }
+            Effect::Present(present) => self.outputs.recorder.logs.set_present(present),
             Effect::Upgrade(effect) => self.outputs.links.orders.take(effect),
             Effect::Map(map) => {
                 self.outputs.outbound.follow(&map);

@@ -162,8 +162,8 @@ fn live_and_restore(
     let count = world.dice.pick(&[1, 3, 5]);
     backup::with_restored(world, backup, Setup::calm(count), |new, _| {
         let operator_ms = set_one_clock_wrong(new, &new.nodes().collect::<Vec<_>>());
-        // Nothing tells this from a lone node that is behind, and whose next ticks have fired already.
-        let must_wait = count == 1 && operator_ms > true_unix_ms(new.now);
+        // Nothing tells this from nodes that are behind, and whose next ticks have fired already.
+        let must_wait = operator_ms > true_unix_ms(new.now);
         let has_jumped = new.machines.0.iter().any(|machine| machine.clock.has_jumped());
         let (are_right, founded) = (!has_jumped && operator_ms == true_unix_ms(new.now), new.now);
         lineage.clocks_were_right &= are_right;
@@ -275,26 +275,29 @@ mod tests {
         (old, backup)
     }
 
-    /// Restores to three nodes, of which so many are `behind`. The command's clock is right.
-    fn no_tick_runs_twice(behind: usize) {
+    /// Restores with these errors of the command's clock and the nodes'. The latest clock is right.
+    fn no_tick_runs_twice(operator_ms: i64, errors_ms: [i64; 3]) {
         let (mut old, backup) = ticking_with_backup();
         old.run_for(secs(20));
         let ticks = |world: &World| BTreeSet::from_iter(firings(world).map(|it| it.tick_unix_ms));
         let restored = backup::with_restored(&mut old, &backup, Setup::calm(3), |new, old| {
-            new.nodes().take(behind).for_each(|it| new.machines[it].clock.set_wall_error(-15_000));
-            backup.found(new, true_unix_ms(new.now));
+            for (node, error_ms) in new.nodes().zip(errors_ms) {
+                new.machines[node].clock.set_wall_error(error_ms);
+            }
+            backup.found(new, true_unix_ms(new.now).strict_add_signed(operator_ms));
             new.run_for(secs(30));
             assert!(ticks(new).first().unwrap() > ticks(old).last().unwrap());
+            assert!(new.reached.contains_key(&State::Note(Note::ClocksDisagree)));
             Ok(())
         });
         restored.unwrap();
     }
 
     #[test]
-    fn a_commands_clock_that_is_ahead_is_outvoted_while_a_replica_is_down() {
+    fn a_replica_that_is_down_holds_no_tick_back_for_long() {
         let (mut old, backup) = ticking_with_backup();
         let restored = backup::with_restored(&mut old, &backup, Setup::calm(5), |new, _| {
-            backup.found(new, true_unix_ms(new.now) + 3_600_000);
+            backup.found(new, true_unix_ms(new.now));
             new.stop(NodeId(5), FOR_GOOD);
             new.run_for(secs(20));
             assert!(firings(new).next().is_some());
@@ -305,12 +308,16 @@ mod tests {
 
     #[test]
     fn no_tick_runs_twice_if_one_node_bears_out_the_commands_clock() {
-        no_tick_runs_twice(2);
+        no_tick_runs_twice(0, [-15_000, -15_000, 0]);
     }
 
     #[test]
     fn no_tick_runs_twice_if_only_the_commands_clock_is_right() {
-        let issue = "nodes that are all behind at a restore outvote the command's clock";
-        torpor_check::expect_failure(issue, || no_tick_runs_twice(3));
+        no_tick_runs_twice(0, [-15_000; 3]);
+    }
+
+    #[test]
+    fn no_tick_runs_twice_if_only_one_nodes_clock_is_right() {
+        no_tick_runs_twice(-15_000, [-15_000, -15_000, 0]);
     }
 }

@@ -68,6 +68,11 @@ impl GroupId {
         GroupId(self.0 | if other.is_root() { GroupId::ROOT_SUCCESSOR_BIT } else { 0 })
     }
 
+    /// Whether its cluster has gone through a recovery since it was founded or restored.
+    pub fn is_after_recovery(self) -> bool {
+        self.recovery_epoch().began_ms > 0
+    }
+
     fn recovery_epoch(self) -> RecoveryEpoch {
         let count = (self.number() >> PLACE_BITS) % RECOVERY_EPOCHS_MAX;
         RecoveryEpoch { began_ms: (self.0 >> 64) as u64, draw: (self.0 >> 32) as u32, count }

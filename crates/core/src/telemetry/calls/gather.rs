@@ -78,7 +78,12 @@ impl Gathering {
         if let Question::Stats(_, selection) | Question::Requests(_, selection, _) = &mut question
             && let Some(Start::At(unix_ms) | Start::Made(unix_ms)) = selection.start
         {
-            let present = io.wall_clocks.median(io.now).unwrap_or_default();
+            // A read does not wait for other clocks, and takes this node's own where they allow it.
+            let own = unix(io);
+            let present = io.present().map_or(own, |it| {
+                let [earliest, latest] = [it.earliest_ms, it.latest_ms].map(Duration::from_millis);
+                own.clamp(earliest, latest)
+            });
             selection.age = present.saturating_sub(Duration::from_millis(unix_ms));
         }
         let floor = if io.planted(Bug::HeirSeesCalls) { Generation(0) } else { floor };

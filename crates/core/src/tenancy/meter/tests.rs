@@ -61,3 +61,22 @@ fn all_that_a_names_next_owner_has_used_is_reported_as_its_own() {
         meter.take(&tenant, Step::Close, now);
     }
 }
+
+#[test]
+fn a_start_that_is_given_up_or_made_again_is_not_billed() {
+    let is_billed = |ending| {
+        let (id, none) = (torpor_model::activation::ActivationId(1), Duration::ZERO);
+        let finished = Finished {
+            id,
+            ending,
+            waited: none,
+            wake: None,
+            run: none,
+            cpu: none,
+            memory_bytes: 1,
+        };
+        usage_of(&finished, 1).is_some()
+    };
+    let endings = [Ending::TooLate, Ending::CodeUnusable, Ending::Cancelled];
+    assert_eq!(endings.map(is_billed), [false, false, true]);
+}
