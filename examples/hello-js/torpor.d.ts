@@ -65,7 +65,7 @@ declare module "torpor:jobs" {
     contentType?: "json" | "text" | "bytes";
     delaySeconds?: number;
     /** The same key makes no second job. */
-    key?: string;
+    key?: string | number | null;
   }
 
   /** Each message becomes a job, whose ID this gives. A batch is not atomic. */

@@ -18,6 +18,6 @@ A list has at most 1,000 entries, as some work grows with its square, and the bu
 
 **What we passed over.** `serde_json`'s and `toml`'s features for ordered maps, which would have changed every crate. Compressing unless a response has `encodeBody: "manual"`, as workerd does, which would pack Hono's `compress()` twice.
 
-**Cost.** A file with a flag that we lack no longer builds. A date only decides four behaviours: for the others a Worker gets today's. `list()` still reads every value.
+**Cost.** A file with a flag that we lack no longer builds. A date decides only four behaviours: for the others a Worker gets today's. `list()` still reads every value.
 
 **Tests.** `workers::bundles`, `workers::settings`, and the unit tests of `worker`, of which one puts a value of each type in each place.

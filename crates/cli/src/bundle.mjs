@@ -7,6 +7,7 @@ import { dirname, relative, resolve, sep } from "node:path";
 
 const ESBUILD = "esbuild@0.28.2";
 const LOADERS = { ".bin": "binary", ".html": "text", ".sql": "text", ".txt": "text" };
+const MESSAGES_MAX = 10;
 /** They follow a Worker's own. */
 const USUAL_RULES = [
   { type: "Text", globs: ["**/*.txt", "**/*.html", "**/*.sql"] },
@@ -50,7 +51,7 @@ const workerPlugin = {
   name: "worker",
   /** @param {any} build */
   async setup(build) {
-    const { metafile } = await build.esbuild.build({ entryPoints: [resolve(main)], write: false, format: "esm", metafile: true, logLevel: "error" });
+    const { metafile } = await build.esbuild.build({ entryPoints: [resolve(main)], write: false, format: "esm", metafile: true, logLevel: "silent" });
     const files = workerFiles(!Object.values(metafile.outputs).some((it) => it.exports.includes("default")));
     build.onResolve({ filter: /^torpor-worker:/ }, (/** @type {any} */ { path }) => ({ path: path.split(":")[1], namespace: "torpor-worker" }));
     build.onLoad({ filter: /./, namespace: "torpor-worker" }, (/** @type {any} */ { path }) => ({ contents: files[path], resolveDir: "." }));
@@ -75,6 +76,9 @@ const workerPlugin = {
 
 const isInPackage = (/** @type {string} */ path) => relative(".", path).split(sep).includes("node_modules");
 
+/** Whether the code imports one of Node's modules, and so looks like Node to its packages. */
+let usesNode = false;
+
 const plugin = {
   name: "torpor",
   /** @param {any} build */
@@ -91,12 +95,18 @@ const plugin = {
           return { path: own.path };
         }
       }
+      usesNode ||= isBuiltin(path);
       const name = path.includes(":") ? path : `node:${path}`;
       const isAtTop = kind === "import-statement" || !(isBuiltin(path) || /^cloudflare:(node|sockets|workers)$/.test(path));
       return isAtTop || namespace.startsWith("engine-") ? { path: name, external: true } : { path: name, namespace: `engine-${kind}` };
     });
     build.onLoad({ filter: /./, namespace: "engine-require-call" }, (/** @type {any} */ { path }) => ({ contents: `import all from "${path}"; module.exports = all;` }));
     build.onLoad({ filter: /./, namespace: "engine-dynamic-import" }, (/** @type {any} */ { path }) => ({ contents: `export * from "${path}"; export { default } from "${path}";` }));
+
+    // Version 0.4 empties these two for browsers, and still calls them wherever `process` is Node's.
+    build.onResolve({ filter: /^\.\/(extend-node|streams)$/ }, (/** @type {any} */ { path, resolveDir }) =>
+      resolveDir.endsWith(`${sep}iconv-lite${sep}lib`) ? { path: resolve(resolveDir, `${path}.js`) } : undefined,
+    );
 
     build.onResolve({ filter: /\.wasm(\?module)?$/ }, (/** @type {any} */ { path }) => ({ path, namespace: "CompiledWasm" }));
     build.onLoad({ filter: /./, namespace: "CompiledWasm" }, (/** @type {any} */ { path }) => ({
@@ -129,24 +139,46 @@ function lineTable(code, map) {
   return runs.map(([first, file, steps], at) => `${first} ${steps}\t${file === runs[at - 1]?.[1] ? "" : file}`).join("\n");
 }
 
-try {
-  const { outputFiles } = await findEsbuild().build({
+/** @type {(esbuild: any, isForNode: boolean) => Promise<any>} */
+function bundle(esbuild, isForNode) {
+  const places = isForNode && { __dirname: '"/"', __filename: '"/app.js"' };
+  return esbuild.build({
     entryPoints: [worker ? "torpor-worker:entry" : resolve(main)],
     outfile: output,
     write: false,
     bundle: true,
     format: "esm",
     target: "es2022",
-    conditions: ["workerd", "worker", "browser", "module"],
+    platform: isForNode ? "node" : "browser",
+    conditions: ["workerd", "worker", "module"],
     keepNames: true,
     sourcemap: "external",
     sourcesContent: false,
-    logLevel: "warning",
+    logLevel: "silent",
     plugins: worker ? [workerPlugin, plugin] : [plugin],
     ...given,
-    define: { "process.env.NODE_ENV": '"production"', "import.meta.url": '"file:///app.js"', ...given.define },
+    define: { "process.env.NODE_ENV": '"production"', "import.meta.url": '"file:///app.js"', ...places, ...given.define },
     loader: LOADERS,
   });
+}
+
+/**
+ * A Worker gets its packages' builds for browsers, as under wrangler. So does any other service, unless it looks like Node.
+ * @type {(esbuild: any) => Promise<any[]>}
+ */
+async function bundleForItsPlatform(esbuild) {
+  let result = await bundle(esbuild, false).catch((error) => error);
+  if (usesNode && !worker) {
+    result = await bundle(esbuild, true).catch((error) => error);
+  }
+  for (const kind of ["warning", "error"]) {
+    process.stderr.write((await esbuild.formatMessages(result[`${kind}s`] ?? [], { kind, color: Boolean(process.stderr.isTTY) })).slice(0, MESSAGES_MAX).join(""));
+  }
+  return result.outputFiles ?? Promise.reject(result);
+}
+
+try {
+  const outputFiles = await bundleForItsPlatform(findEsbuild());
   const [map, code] = [".map", ".js"].map((ending) => outputFiles.find((/** @type {any} */ it) => it.path.endsWith(ending)).text);
   const table = JSON.stringify(lineTable(code, new SourceMap(JSON.parse(map))));
   // On the first line, so that the others keep their numbers.

@@ -142,7 +142,7 @@ impl Manifest {
         written.source = Some(Spanned::new(0..0, bundle::COMPONENT.into()));
         written.build = Some(written.build.unwrap_or_default().with_worker(&worker, &file)?);
         let mut manifest = Manifest::of(written, &text, folder).with_context(in_own)?;
-        worker.add_to(&mut manifest, folder).map(|()| manifest)
+        worker.add_to(&mut manifest, &text, folder).map(|()| manifest)
     }
 
     fn of(written: Written, text: &str, folder: &Path) -> anyhow::Result<Manifest> {

@@ -15,7 +15,7 @@ const ACCEPTED: &str = "allow_custom_ports allow_eval_during_startup allow_impor
     formdata_parser_supports_files global_fetch_private_origin global_fetch_strictly_public global_navigator \
     handle_cross_request_promise_resolution http_headers_getsetcookie legacy_module_registry \
     minimal_subrequests new_module_registry no_global_importscripts no_handle_cross_request_promise_resolution \
-    no_nodejs_als no_nodejs_compat no_nodejs_compat_v2 no_request_signal_passthrough nodejs_als nodejs_compat \
+    no_nodejs_als no_nodejs_compat no_nodejs_compat_v2 no_queues_json_messages no_request_signal_passthrough nodejs_als nodejs_compat \
     nodejs_compat_populate_process_env nodejs_compat_v2 nodejs_zlib pedantic_wpt \
     queue_consumer_wait_for_wait_until queues_json_messages response_redirect_url_standard \
     set_event_target_this set_tostring_tag streams_byob_reader_detaches_buffer streams_enable_constructors \
@@ -53,19 +53,22 @@ impl Compatibility {
         self.is_on(NAVIGATION) != Some(false)
     }
 
-    /// `sends` is whether it has a queue to send to.
-    pub fn lacking(&self, sends: bool) -> impl Iterator<Item = String> {
+    /// Whether a message is a structured clone, and not JSON, unless its sender says which.
+    pub fn sends_clones(&self) -> bool {
+        self.is_on(JSON_MESSAGES) == Some(false)
+    }
+
+    pub fn lacking(&self) -> impl Iterator<Item = String> {
         let is_accepted = |flag: &str| {
             ACCEPTED.split_whitespace().any(|it| it == flag)
                 || ACCEPTED_STARTS.iter().any(|it| flag.starts_with(it))
         };
         let flags = self.compatibility_flags.iter().filter(move |it| !is_accepted(it));
-        // Without these, a Worker gets other values with no error.
-        let needed = [FORM_FILES].into_iter().chain(sends.then_some(JSON_MESSAGES));
-        let dates = needed.filter(|it| !self.has(it.1) && self.is_on(*it) == Some(false));
-        flags.map(|it| format!("the flag {}", it.escape_debug())).chain(dates.map(
-            |(on, _, date)| format!("a compatibility_date before {date} (or add the flag {on})"),
-        ))
+        // Such a Worker takes a form's files for strings, and would get no error.
+        let (on, off, date) = FORM_FILES;
+        let old = (!self.has(off) && self.is_on(FORM_FILES) == Some(false))
+            .then(|| format!("a compatibility_date before {date} (or add the flag {on})"));
+        flags.map(|it| format!("the flag {}", it.escape_debug())).chain(old)
     }
 
     /// None with neither a flag nor a date.

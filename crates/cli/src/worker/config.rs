@@ -241,6 +241,6 @@ impl Config {
                     format!("a consumer that is no Worker, for the queue {:?}", it.queue)
                 }),
             )
-            .chain(self.compatibility.lacking(!producers.is_empty()))
+            .chain(self.compatibility.lacking())
     }
 }

@@ -5,20 +5,19 @@ pub mod config;
 mod document;
 mod keys;
 mod output;
+mod queues;
 pub mod stores;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use serde::Serialize;
 use serde_json::{Map, Value, json};
-use torpor_model::call::job::JobSettings;
 use torpor_model::files::{Files, HtmlHandling, Pages};
-use torpor_model::{Digest, Name, Schedule, Span};
+use torpor_model::{Digest, Name, Schedule};
 
-use self::config::{Assets, Config, Consumer, NotFound, Rule, WorkerFirst};
+use self::config::{Assets, Config, NotFound, Rule, WorkerFirst};
 use self::document::Ordered;
 use crate::bundle::{self, Bundle};
 use crate::input::MANIFEST_NAME;
@@ -41,10 +40,12 @@ pub struct Bindings {
     has_node: bool,
     assets: Option<String>,
     fallback: Option<NotFound>,
+    has_open_files: bool,
     stores: BTreeMap<String, Value>,
     services: BTreeMap<String, Name>,
     queues: BTreeMap<String, String>,
-    consumes: bool,
+    sends_clones: bool,
+    consumers: BTreeMap<String, queues::Limits>,
     json: Vec<String>,
     crons: BTreeMap<String, String>,
     /// Only the bundler reads these.
@@ -89,8 +90,16 @@ impl Worker {
             .map(|it| if cwd.is_some() { format!("cd {folder} && {it}") } else { it.clone() })
     }
 
-    /// Gives a manifest its routes, and the settings that it does not have itself.
-    pub fn add_to(&self, manifest: &mut Manifest, project: &Path) -> anyhow::Result<()> {
+    /// Gives a manifest its routes, and the settings that its `text` does not have.
+    pub fn add_to(
+        &self,
+        manifest: &mut Manifest,
+        text: &str,
+        project: &Path,
+    ) -> anyhow::Result<()> {
+        let own = text.parse::<toml::Table>()?;
+        let is_written = |key: &str| own.get("jobs").is_some_and(|it| it.get(key).is_some());
+        manifest.jobs = queues::settings(&self.config.queues.consumers, manifest.jobs, is_written);
         self.try_add_to(manifest, project).with_context(|| self.file.display().to_string())
     }
 
@@ -116,7 +125,6 @@ impl Worker {
         for cron in crons.keys() {
             manifest.schedules.push(Schedule::new(cron.parse()?, SCHEDULED_PATH));
         }
-        manifest.jobs = manifest.jobs.or(jobs_of(&self.config.queues.consumers));
         manifest.streaming.get_or_insert(true);
         Ok(())
     }
@@ -168,6 +176,11 @@ impl Worker {
             has_node: compatibility.has_node(),
             assets: assets.as_ref().and_then(|it| it.binding.clone()),
             fallback: self.own_fallback(),
+            has_open_files: assets.as_ref().is_some_and(|it| {
+                it.directory.is_some()
+                    && worker_first(&it.run_worker_first).is_empty()
+                    && it.not_found_handling != NotFound::SinglePageApplication
+            }),
             stores: stores.collect(),
             services: services.collect::<anyhow::Result<_>>()?,
             queues: BTreeMap::from_iter(
@@ -177,7 +190,8 @@ impl Worker {
                     .iter()
                     .map(|it| (it.binding.clone(), it.queue.clone())),
             ),
-            consumes: !self.config.queues.consumers.is_empty(),
+            sends_clones: compatibility.sends_clones(),
+            consumers: queues::limits(&self.config.queues.consumers),
             json: vars
                 .iter()
                 .filter(|it| !it.1.0.starts_with('"'))
@@ -204,17 +218,6 @@ fn add_new<T: PartialEq>(list: &mut Vec<T>, items: impl Iterator<Item = T>) {
             list.push(item);
         }
     }
-}
-
-/// A service has one set of them, so each is the largest that any of its queues asks for.
-fn jobs_of(consumers: &[Consumer]) -> Option<JobSettings> {
-    const USUAL_RETRIES: u32 = 3;
-    let (usual, each) = (JobSettings::default(), || consumers.iter());
-    let retries = each().map(|it| it.max_retries.unwrap_or(USUAL_RETRIES)).max()?;
-    let concurrency = each().map(|it| it.max_concurrency.unwrap_or(usual.concurrency)).max()?;
-    let delay = each().filter_map(|it| it.retry_delay).max().filter(|it| *it > 0);
-    let backoff = delay.map_or(usual.backoff, |it| Span(Duration::from_secs(it)));
-    Some(JobSettings { attempts: retries.saturating_add(1), concurrency, backoff, ..usual })
 }
 
 fn worker_first(setting: &Option<WorkerFirst>) -> Vec<String> {

@@ -117,6 +117,20 @@ fn whatever_is_lacking_or_wrong_is_named() {
 }
 
 #[test]
+fn each_limit_that_was_written_down_holds() {
+    let consumers =
+        json!([{"queue": "a", "max_concurrency": 1, "retry_delay": 60}, {"queue": "b"}]);
+    let config =
+        json!({"name": "a", "main": "a.js", "queues": {"consumers": consumers}}).to_string();
+    for (own, expected) in
+        [("", (4, 1, 60)), ("jobs.backlog = 9", (4, 1, 60)), ("jobs.concurrency = 2", (4, 2, 60))]
+    {
+        let jobs = read(&[("wrangler.json", &config), ("torpor.toml", own)]).unwrap().jobs.unwrap();
+        assert_eq!((jobs.attempts, jobs.concurrency, jobs.backoff.0.as_secs()), expected, "{own}");
+    }
+}
+
+#[test]
 fn two_names_must_agree() {
     let with = |own| {
         read(&[("wrangler.json", r#"{"name": "a_b", "main": "a.js"}"#), ("torpor.toml", own)])

@@ -1,6 +1,7 @@
 //! The folders of `guests/workers` deploy as they are.
 
 mod bundles;
+mod queues;
 mod settings;
 
 use std::fs;

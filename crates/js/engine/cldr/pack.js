@@ -79,6 +79,8 @@ for (const [tag, locale] of new Map(tags)) {
   }
 }
 tags.set("no-NO", "no");
+// Node has only `nb`, with the same data.
+tags.delete("nb-NO");
 
 const index = [
   ...[...tags].map(([tag, locale]) => `${tag} ${store(pack(locale).row)}`),

@@ -54,7 +54,6 @@ export const sharedTables = {
   }),
   calendars: remap(supplemental("calendarPreferenceData").calendarPreferenceData, (region, names) => [region, names.map((/** @type {string} */ it) => it.replace("gregorian", "gregory"))]),
   currencyDigits: remap(fractions, (code, it) => it._digits !== "2" && [code, Number(it._digits)]),
-  currenciesInUse: Object.fromEntries(Object.values(tenders).flatMap(inUse).map((code) => [code, 1])),
   dayPeriods: remap(supplemental("dayPeriods").dayPeriodRuleSet, (locale, rules) => [locale, remap(rules, (name, it) => [name, it._at ? [] : [it._from, it._before].map((time) => Number.parseInt(time))])]),
   digits: remap(supplemental("numberingSystems").numberingSystems, (name, it) => [name, it._digits]),
   goldenZones: Object.fromEntries(metazones.map((/** @type {Table} */ { mapZone: it }) => [`${it._other} ${it._territory}`, it._type])),

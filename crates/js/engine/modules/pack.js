@@ -83,7 +83,10 @@ for (const name of names) {
   const shape = UNSHAPED.includes(name) || TAKEN.includes(name) ? {} : shapeOf(require(name), 0);
   sources.set(`shape:${name}`, `(${JSON.stringify(shape, (key, value) => (/^_(cache|pathCache)$|^(execArgv|env)$/.test(key) ? undefined : value))})`);
 }
+const [{ availableLocales }, { defaultContent }] = ["availableLocales", "defaultContent"].map((it) => require(`cldr-core/${it}.json`));
 const facts = {
+  currencies: Intl.supportedValuesOf("currency"),
+  collators: [...availableLocales.full, ...defaultContent].filter((it) => new Intl.Collator(it).resolvedOptions().locale === it).join(" "),
   version: process.versions.node,
   modules: builtinModules,
   methods: require("http").METHODS,

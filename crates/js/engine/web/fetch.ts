@@ -48,7 +48,7 @@ export async function fetch(input: unknown, options?: RequestOptions): Promise<R
   let hop: Hop = { method, url: targetOf(url), headers: askingForKnownCodings(headers[INNER]), content: typeof content === "string" ? utf8(content) : content };
   for (let redirects = 0; ; redirects++) {
     const parts = hop.url.protocol === "data:" && !redirects ? dataOf(url) : await exchange({ ...hop, headers: withSettings(hop.headers, hop.url, settings) }, signal);
-    const location = REDIRECTS.includes(parts.status) && settings.redirect !== "manual" ? parts.headers.get("location") : null;
+    const location = REDIRECTS.includes(parts.status) && settings.redirect !== "manual" ? find(parts.headers[INNER], "location") : null;
     if (location === null) {
       const response = new Response(INNER, { ...(options?.encodeResponseBody === "manual" ? { ...parts, isEncoded: true } : unpacked(parts)), type: "basic", url: hop.url.href.split("#")[0], redirected: redirects > 0 });
       return settings.integrity ? verified(response, settings.integrity) : response;
@@ -74,7 +74,7 @@ export async function exchange({ method, url, headers, content = new Uint8Array(
     throw new TypeError(`fetch failed: it knows no scheme ${url.protocol}`);
   }
   // The host knows the length of what is there at once, and a copied header may speak of another body.
-  const sent = content instanceof Uint8Array ? withLength(headers, content.length) : headers;
+  const sent = content.length === undefined ? headers : withLength(headers, content.length);
   let upload: number, awaited: number;
   let failure: unknown;
   const giveUp = (reason: unknown) => {

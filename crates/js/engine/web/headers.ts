@@ -1,15 +1,34 @@
 // `Headers`. Names are kept in lower case, and each character of a value stands for a byte.
 
-import type { Pair } from "./native.js";
+import { native, type Pair } from "./native.js";
 import { ENTRIES, entriesOf, Pairs, valuesNamed, withOnly } from "./pairs.js";
-import { INNER, pairsOf } from "./values.js";
+import { exactText, INNER, pairsOf, utf8 } from "./values.js";
 
 export const TOKEN = /^[!#$%&'*+.^_`|~0-9A-Za-z-]+$/;
 const SPACE = "\t\n\r ";
 // oxlint-disable-next-line no-control-regex
 const NO_VALUE = /[\0\n\r\u0100-\uffff]/;
 
-function nameOf(given: unknown): string {
+const BEYOND_ASCII = /[\x80-\uffff]/;
+
+let isUtf8 = false;
+
+/** From now on a value is text, and travels as UTF-8. That is so in workerd. */
+export function useUtf8Headers(): void {
+  isUtf8 = true;
+}
+
+/** Bytes that are no UTF-8 stay Latin-1. */
+function shown<T extends string | null>(value: T): T {
+  const text = isUtf8 && value && BEYOND_ASCII.test(value) && exactText(native.latin1_bytes(value));
+  return text && !text.includes("\ufffd") ? (text as T) : value;
+}
+
+/** `spare` is below 1 if an argument is missing. */
+function nameOf(given: unknown, spare = 1): string {
+  if (spare < 1) {
+    throw new TypeError("an argument is missing");
+  }
   const name = `${given}`;
   if (!TOKEN.test(name)) {
     throw new TypeError(`${JSON.stringify(name)} is no header's name`);
@@ -27,7 +46,8 @@ function valueOf(given: unknown): string {
   while (start < end && SPACE.includes(text[end - 1])) {
     end--;
   }
-  const value = text.slice(start, end);
+  const trimmed = text.slice(start, end);
+  const value = isUtf8 && BEYOND_ASCII.test(trimmed) ? Array.from(utf8(trimmed), (it) => String.fromCharCode(it)).join("") : trimmed;
   if (NO_VALUE.test(value)) {
     throw new TypeError("a header's value can hold no line break, no NUL and nothing beyond Latin-1");
   }
@@ -63,27 +83,27 @@ export class Headers extends Pairs<string> {
   }
 
   get(name: unknown): string | null {
-    return find(this[INNER], nameOf(name));
+    return shown(find(this[INNER], nameOf(name, arguments.length)));
   }
 
   getSetCookie(): string[] {
-    return valuesNamed(this[INNER], "set-cookie");
+    return valuesNamed(this[INNER], "set-cookie").map(shown);
   }
 
   has(name: unknown): boolean {
-    return find(this[INNER], nameOf(name)) !== null;
+    return find(this[INNER], nameOf(name, arguments.length)) !== null;
   }
 
   append(name: unknown, value: unknown): void {
-    this.#become([...this[INNER], [nameOf(name), valueOf(value)]]);
+    this.#become([...this[INNER], [nameOf(name, arguments.length - 1), valueOf(value)]]);
   }
 
   set(name: unknown, value: unknown): void {
-    this.#become(withOnly(this[INNER], nameOf(name), valueOf(value)));
+    this.#become(withOnly(this[INNER], nameOf(name, arguments.length - 1), valueOf(value)));
   }
 
   delete(name: unknown): void {
-    this.#become(without(this[INNER], nameOf(name)));
+    this.#become(without(this[INNER], nameOf(name, arguments.length)));
   }
 
   #become(list: Pair[]): void {
@@ -110,5 +130,5 @@ export function without(list: Pair[], ...names: string[]): Pair[] {
 
 function combined(list: Pair[]): Pair[] {
   const names = [...new Set(list.map((pair) => pair[0]))].sort();
-  return names.flatMap((name) => (name === "set-cookie" ? list.filter((pair) => pair[0] === name) : [[name, find(list, name)!] as Pair]));
+  return names.flatMap((name) => (name === "set-cookie" ? valuesNamed(list, name) : [find(list, name)!]).map((value): Pair => [name, shown(value)]));
 }

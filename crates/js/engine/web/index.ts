@@ -3,6 +3,7 @@
 import "./arrays.js";
 import { Blob, File } from "./blobs.js";
 import { refuseHost } from "./building.js";
+import "./call-sites.js";
 import { structuredClone } from "./clone.js";
 import { CompressionStream, DecompressionStream } from "./compression.js";
 import { console } from "./console.js";

@@ -4,7 +4,7 @@ import { Body, collect, Incoming, isFixed, transmit } from "./bodies.js";
 import { beginWarmUp, rethrowRefusal } from "./building.js";
 import { handlersEnv } from "./environment.js";
 import { Event, EventTarget } from "./events.js";
-import { find, Headers, without } from "./headers.js";
+import { Headers, without } from "./headers.js";
 import { report, runUntil } from "./loop.js";
 import { Request, Response } from "./messages.js";
 import { require } from "./modules.js";
@@ -21,8 +21,9 @@ interface Handler {
 /** The handler's third argument. */
 class Context {
   #work: Promise<unknown>[] = [];
+  #hasFailed = false;
 
-  waitUntil = (promise: unknown): void => void this.#work.push(Promise.resolve(promise).catch(report));
+  waitUntil = (promise: unknown): void => void this.#work.push(Promise.resolve(promise).catch((error) => ((this.#hasFailed = true), report(error))));
 
   constructor() {
     current = this.waitUntil;
@@ -31,11 +32,13 @@ class Context {
   /** No server stands behind a service, so an exception is a 500 all the same. */
   passThroughOnException(): void {}
 
-  async [INNER](): Promise<void> {
+  /** Waits for all that was given to `waitUntil`, and gives whether that has succeeded. */
+  async [INNER](): Promise<boolean> {
     while (this.#work.length) {
       await this.#work.shift();
     }
     current = undefined;
+    return !this.#hasFailed;
   }
 }
 
@@ -178,6 +181,6 @@ function send(response: Response, isForHead: boolean): Promise<void> {
     content.cancel();
     return transmit(new Uint8Array(), native.respond(status, headers[INNER]));
   }
-  const isVouched = content instanceof Incoming || (content.length !== undefined && content.length === Number(find(headers[INNER], "content-length")));
-  return transmit(content, native.respond(status, isVouched ? headers[INNER] : without(headers[INNER], "content-length")));
+  const stated = content.length === undefined ? without(headers[INNER], "content-length") : withOnly(headers[INNER], "content-length", `${content.length}`);
+  return transmit(content, native.respond(status, content instanceof Incoming ? headers[INNER] : stated));
 }

@@ -1,14 +1,15 @@
 // What the modules in ../modules get of the engine, as `engine`.
 
-export { Blob, File } from "./blobs.js";
+export { Blob, byteStream, File } from "./blobs.js";
 export { Body, lengths } from "./bodies.js";
+export { isBuilding } from "./building.js";
 export { now, startMs } from "./clock.js";
 export { console } from "./console.js";
 export { CryptoKey } from "./crypto/key.js";
 export { bindings, isProxy } from "./environment.js";
 export { AbortController, AbortSignal, EventTarget } from "./events.js";
 export { exchange, fetch, FORMATS } from "./fetch.js";
-export { Headers } from "./headers.js";
+export { Headers, useUtf8Headers } from "./headers.js";
 export { open } from "./key-value.js";
 export { setLines } from "./lines.js";
 export { clearTimeout, close, fairly, nextTick, report, setImmediate, setInterval, setTimeout, whenReady } from "./loop.js";

@@ -57,3 +57,51 @@ fn aliases_rules_data_and_encodings_are_as_under_wrangler() {
     let packed = get("/packed");
     assert_eq!((packed.header("content-encoding"), packed.body[0]), (Some("gzip"), 0x1f));
 }
+
+const EXTENDED: &str = r#"
+export default { async fetch(request) {
+    const [bytes, hash, fixed] = [Uint8Array.of(1, 2), new crypto.DigestStream("SHA-1"), new FixedLengthStream(3)];
+    if (request.url.endsWith("/short")) {
+        new Response(bytes).body.pipeTo(fixed.writable).catch(() => {});
+        return new Response(fixed.readable);
+    }
+    await new Response(bytes).body.pipeTo(hash);
+    const { done, value } = await new Response(bytes).body.pipeThrough(new IdentityTransformStream()).getReader({ mode: "byob" }).readAtLeast(8, new Uint8Array(8));
+    Error.prepareStackTrace = (_, [site]) => [site.isEval(), site.getTypeName()];
+    const seen = [done, [...value], (await hash.digest).byteLength, crypto.subtle.timingSafeEqual(bytes, value), new Error().stack];
+    const own = await (await fetch(new URL("/prices.txt", request.url))).text();
+    return Response.json([...seen, own, new Headers({ a: "José 李" }).get("a")], { headers: { "x-name": "李" } });
+} }"#;
+
+#[test]
+#[ignore = "needs Node and its registry"]
+fn a_worker_has_what_workerd_adds_and_fetches_its_own_files() {
+    let cluster = Cluster::start(1);
+    let files = [("app.js", EXTENDED), ("public/prices.txt", "42")];
+    write(&cluster, json!({"assets": {"directory": "public"}}), &files);
+    cluster.change(&["deploy", "--build"]);
+    let answer = cluster.call(0, "app", "/").send();
+    assert_eq!(answer.json(200), json!([false, [1, 2], 20, true, [false, null], "42", "José 李"]));
+    assert_eq!(answer.headers["x-name"].as_bytes(), "李".as_bytes());
+    assert!(!cluster.call(0, "app", "/short").once().is_ok_and(|it| it.status == 200));
+}
+
+#[test]
+#[ignore = "needs Node and its registry"]
+fn a_service_that_looks_like_node_gets_its_packages_builds_for_node() {
+    let cluster = Cluster::start(1);
+    let package = r#"{"main": "node.js", "browser": "browser.js"}"#;
+    let files = [
+        ("node_modules/a/package.json", package),
+        ("node_modules/a/node.js", "module.exports = 'node'"),
+        ("node_modules/a/browser.js", "module.exports = 'browser'"),
+        ("torpor.toml", "name = 'app'\nsource = 'app.wasm'\nbuild.main = 'app.js'"),
+    ];
+    for (first, expected) in [("", "browser"), ("import 'node:buffer';", "node")] {
+        let source =
+            format!("{first} import a from 'a'; export default {{ fetch: () => new Response(a) }}");
+        write(&cluster, json!({}), &[&files[..], &[("app.js", &source)]].concat());
+        cluster.change(&["deploy", "--build"]);
+        assert_eq!(cluster.call(0, "app", "/").send().text(), expected);
+    }
+}

@@ -1,3 +1,3 @@
 // There is no file system. So nothing exists, and all else is a stub.
 
-export = { existsSync: () => false, promises: require("fs/promises") };
+export = { exists: (_: unknown, done: Callback) => engine.nextTick(done, false), existsSync: () => false, promises: require("fs/promises") };

@@ -30,7 +30,7 @@ function pagesFor({ pathname }: URL, fallback: Fallback): string[] {
   return fallback === "404-page" ? folders.reverse().map((it) => `${it}404.html`) : fallback ? ["/index.html"] : [];
 }
 
-function assetsWith(fallback: Fallback): object {
+function assetsWith(fallback: Fallback): { fetch(input: unknown, options?: Options): Promise<Response> } {
   return {
     async fetch(input: unknown, options?: Options): Promise<Response> {
       const request = new Request(input, options);

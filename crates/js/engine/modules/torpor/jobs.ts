@@ -2,6 +2,7 @@
 // A message is a job whose path names its queue. `torpor:consumer` gives it to the handler.
 
 const { QUEUES, bytesOf, isBinary } = engine;
+const { cloneOf }: typeof import("./clones.js") = require("torpor:clones");
 
 const TYPES = { json: "application/json", text: "text/plain; charset=utf-8", bytes: "application/octet-stream" };
 /** How many of a batch are on their way at once. */
@@ -31,18 +32,24 @@ function keyOf(given: unknown): string {
 /** A Worker's binding of a queue. */
 class Queue {
   #url: string;
+  #usualType: string | undefined;
 
-  constructor(name: string, service?: string) {
+  constructor(name: unknown, service?: string, usualType?: string) {
+    // A URL would drop a segment of dots, and so send the message to `fetch`.
+    if (typeof name !== "string" || name === "." || name === "..") {
+      throw new TypeError("that is no name of a queue");
+    }
+    this.#usualType = usualType;
     this.#url = `http://${service ?? "self.jobs"}.torpor.internal${QUEUES}${encodeURIComponent(name)}`;
   }
 
   async send(body: unknown, options?: Options): Promise<string> {
-    return this.#post(requestOf(body, options ?? {}));
+    return this.#post(requestOf(body, options ?? {}, this.#usualType));
   }
 
   /** It checks all messages before it sends one. */
   async sendBatch(messages: Iterable<Options & { body: unknown }>, options?: Options): Promise<string[]> {
-    const requests = [...messages].map((it) => requestOf(it.body, { ...it, delaySeconds: it.delaySeconds ?? options?.delaySeconds }));
+    const requests = [...messages].map((it) => requestOf(it.body, { ...it, delaySeconds: it.delaySeconds ?? options?.delaySeconds }, this.#usualType));
     const ids: string[] = [];
     for (let at = 0; at < requests.length; at += SENDERS) {
       ids.push(...(await Promise.all(requests.slice(at, at + SENDERS).map((it) => this.#post(it)))));
@@ -60,17 +67,25 @@ class Queue {
   }
 }
 
-function requestOf(message: unknown, { contentType = isBinary(message) ? "bytes" : "json", delaySeconds = 0, key }: Options) {
-  const type = contentType as keyof typeof TYPES;
+function contentOf(message: unknown, given: unknown): [type: string, body: unknown] {
+  const type = given as keyof typeof TYPES;
+  if (given === "v8") {
+    return cloneOf(message);
+  }
   if (!Object.hasOwn(TYPES, type)) {
-    throw new TypeError("contentType must be json, text or bytes");
+    throw new TypeError("contentType must be json, text, bytes or v8");
   }
   const body = type === "json" ? JSON.stringify(message) : type === "text" ? message : isBinary(message) ? bytesOf(message).slice() : undefined;
   if (typeof body !== "string" && (type !== "bytes" || !body)) {
     throw new TypeError(`the message cannot be sent as ${type}`);
   }
+  return [TYPES[type], body];
+}
+
+function requestOf(message: unknown, { contentType, delaySeconds = 0, key }: Options, usualType = isBinary(message) ? "bytes" : "json") {
+  const [type, body] = contentOf(message, contentType ?? usualType);
   const headers: Record<string, string> = {
-    "content-type": TYPES[type],
+    "content-type": type,
     // Another service takes a private job only with both.
     prefer: "respond-async",
     "torpor-delay-ms": `${Math.ceil(seconds(delaySeconds) * 1000)}`,
@@ -82,10 +97,6 @@ function requestOf(message: unknown, { contentType = isBinary(message) ? "bytes"
 
 /** Without a `service`, its messages go to the service's own handler. */
 function queue(name: unknown = "default", service?: unknown): Queue {
-  // A URL would drop a segment of dots, and so send the message to `fetch`.
-  if (typeof name !== "string" || name === "." || name === "..") {
-    throw new TypeError("that is no name of a queue");
-  }
   if (service !== undefined && (typeof service !== "string" || !/^[a-z0-9-]+$/.test(service))) {
     throw new TypeError("that is no name of a service");
   }
@@ -95,4 +106,4 @@ function queue(name: unknown = "default", service?: unknown): Queue {
 const send: Queue["send"] = (body, options) => queue().send(body, options);
 const sendBatch: Queue["sendBatch"] = (messages, options) => queue().sendBatch(messages, options);
 
-export = { queue, send, sendBatch };
+export = { queue, send, sendBatch, [engine.INNER]: Queue };

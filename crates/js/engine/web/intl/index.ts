@@ -1,5 +1,6 @@
 // `Intl`, and the methods of the language that take a locale. QuickJS's own ignore it.
 
+import { stub } from "../modules.js";
 import { native } from "../native.js";
 import { define, INNER, oneOf, textOf } from "../values.js";
 import { CALENDARS } from "./calendars.js";
@@ -17,7 +18,7 @@ import { COLLATIONS, Collator, Segmenter } from "./text.js";
 const VALUES: Record<string, () => string[]> = {
   calendar: () => CALENDARS,
   collation: () => COLLATIONS,
-  currency: () => Object.keys(shared("currenciesInUse")),
+  currency: () => native.packed("fact:currencies"),
   numberingSystem: () => Object.keys(shared("digits")),
   timeZone: () => Object.values(shared("regionZones")).flat(),
   unit: () => Object.keys(shared("units")),
@@ -37,7 +38,7 @@ for (const [name, Class] of Object.entries<any>({ Collator, DateTimeFormat, Disp
     define(Class, { supportedLocalesOf: (locales: unknown, ...[options]: unknown[]) => supported(locales, options) });
   }
   // The oldest work without `new` too.
-  const constructor = [Collator, DateTimeFormat, NumberFormat].includes(Class) ? new Proxy(Class, { apply: (_, __, [locales, options]) => new Class(locales, options) }) : Class;
+  const constructor = [Collator, DateTimeFormat, NumberFormat].includes(Class) ? new Proxy(Class, { apply: (_, self, [locales, options]) => (self instanceof Class ? stub(`Intl.${name} on an existing object`)() : new Class(locales, options)) }) : Class;
   define(Class.prototype, { constructor });
   define(Intl, { [name]: constructor });
 }

@@ -3,7 +3,7 @@
 import { native } from "../native.js";
 import { textOf } from "../values.js";
 import { choice, flag, type Given, matching, type Options, optionsOf, unnamed, unsupported } from "./options.js";
-import { canonicalList, Chosen, readMatcher, split } from "./tags.js";
+import { canonicalList, Chosen, DEFAULT_LOCALE, longestStart, readMatcher, split } from "./tags.js";
 
 export const COLLATIONS = ["compat", "dict", "emoji", "eor", "phonebk", "phonetic", "pinyin", "searchjl", "stroke", "trad", "unihan", "zhuyin"];
 export const CASES_FIRST = ["upper", "lower", "false"];
@@ -48,7 +48,9 @@ export class Collator {
   }
 
   resolvedOptions(): Options {
-    return { ...this.#options };
+    // It names the locale whose order it has.
+    const [{ base, keywords }, ordered] = [split(this.#options.locale), native.packed("fact:collators").split(" ")];
+    return { ...this.#options, locale: split(longestStart(base, (it) => ordered.includes(it)) ?? DEFAULT_LOCALE).join(keywords) };
   }
 
   get compare(): Compare {

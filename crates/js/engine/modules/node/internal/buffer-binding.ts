@@ -165,7 +165,8 @@ export = {
   atob: orInvalid("atob"),
   btoa: orInvalid("btoa"),
   byteLengthUtf8: (text: string) => utf8(text).length,
-  compare: native.compare_bytes,
+  // `assert` gives it any view.
+  compare: (one: unknown, other: unknown) => native.compare_bytes(one instanceof Uint8Array ? one : bytesOf(one), other instanceof Uint8Array ? other : bytesOf(other)),
   compareOffset: (source: Bytes, target: Bytes, targetStart: number, sourceStart: number, targetEnd: number, sourceEnd: number) =>
     native.compare_bytes(part(source, sourceStart, sourceEnd), part(target, targetStart, targetEnd)),
   copy: (source: Bytes, target: Bytes, to: number, from: number, count: number) => (bytesOf(target).set(part(bytesOf(source), from, from + count), to), count),

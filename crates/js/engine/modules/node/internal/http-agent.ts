@@ -5,10 +5,11 @@ const EventEmitter = require("events");
 /** An agent with one of these of its own makes its own connections. */
 const HOOKS = ["addRequest", "createConnection", "createSocket"];
 
-type Place = { origin: string; start?: () => void };
+type Waiter = { origin: string; start(): void };
+/** How many of an agent's requests run, in all and to each origin, and those that wait, in their order. */
+type Load = { total: number; running: Map<string, number>; waiting: Set<Waiter> };
 
-/** Of each agent, the requests in their order. Those that wait have a `start`. */
-const places = new WeakMap<object, Place[]>();
+const loads = new WeakMap<object, Load>();
 
 function Agent(this: any, options: Options = {}): object {
   const agent = this instanceof Agent ? (this as any) : Object.create(Agent.prototype);
@@ -26,21 +27,25 @@ function checkAgent(agent: Options): void {
 
 /** Calls `start` once the agent's limits allow another request. Gives a function that ends the request, or its wait. */
 function admit(agent: Options, origin: string, start: () => void): () => void {
-  const [own, all] = [{ origin, start }, places.get(agent) ?? []];
-  const startNext = () => {
-    const running = all.filter((it) => !it.start);
-    const hasRoom = (place: Place) => !(running.length >= agent.maxTotalSockets || running.filter((it) => it.origin === place.origin).length >= agent.maxSockets);
-    const next = all.find((it) => it.start && hasRoom(it));
-    const begin = next?.start;
-    delete next?.start;
-    begin?.();
+  const [own, load]: [Waiter, Load] = [{ origin, start }, loads.get(agent) ?? { total: 0, running: new Map(), waiting: new Set() }];
+  const count = (to: string, change: number) => ((load.total += change), load.running.set(to, (load.running.get(to) ?? 0) + change));
+  const begin = (waiter: Waiter) => {
+    const isFull = load.total >= agent.maxTotalSockets || load.running.get(waiter.origin)! >= agent.maxSockets;
+    if (!isFull) {
+      load.waiting.delete(waiter);
+      count(waiter.origin, 1);
+      waiter.start();
+    }
+    return !isFull;
   };
-  places.set(agent, all);
-  all.push(own);
-  startNext();
+  loads.set(agent, load);
+  load.waiting.add(own);
+  begin(own);
   return () => {
-    all.splice(all.indexOf(own), 1);
-    startNext();
+    if (!load.waiting.delete(own)) {
+      count(origin, -1);
+      load.waiting.values().some(begin);
+    }
   };
 }
 
