@@ -51,7 +51,7 @@ fn a_worker_has_its_files_its_bindings_and_its_triggers() {
         ("/manual/", "301 /docs/"),
         ("/_headers", "404 GET has no page"),
         ("/__scheduled", "404 GET has no page"),
-        ("/%70rivate/plans.txt", "404 GET has no page"),
+        ("/%70rivate/plans.txt", "307 /private/plans.txt"),
         ("/private/plans.txt", "401 Log in."),
         ("/self", "200 200"),
     ] {
