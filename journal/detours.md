@@ -19,7 +19,7 @@ These were compared by argument.
 
 Only the control lane and the log's lane take a detour. A stream whose pieces overtake each other fails, and a dispatch that is overtaken is refused. So relaying calls would have failed those that now outlast a cut of a second.
 
-- The two nodes stay present to each other, so nothing would end the calls that wait on the link. A link that has not answered for 2 s is therefore reported as broken, which is always safe.
+- The two nodes stay present to each other, so nothing would end the calls that wait on the link. A link that has not answered for 2 s is therefore [down](bugs/broken-link-holds-calls-and-subscribers.md), which is always safe.
 - The link is tested with `CheckClock`, which goes on the lane of calls and is answered at once.
 - A node takes up a detour only for an envelope that *seeks* it, or that answers its own. If any relayed envelope did, the two ends would put each other back on the detour for ever.
 - Most peers that do not answer are dead. A node seeks two in a tick at most, and a relay passes nothing on to a peer that it misses too.

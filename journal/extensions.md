@@ -16,9 +16,9 @@ These were compared by argument.
 
 ## The choice
 
-A replica whose own lease has not been renewed for 600 ms agrees to extend any holder's leases and claims, for up to 8 s beyond its own. A holder needs a quorum of those.
+A replica at which [no grant has arrived](bugs/distant-zones-never-end-a-lease.md) for 600 ms agrees to extend any holder's leases and claims, for up to 8 s beyond its own. A holder needs a quorum of those.
 
-A leader no longer takes a grant or a claim for ended by its clock. It does so only as of the start of a round of heartbeats in which no voter knew of an extension. The two quorums share a voter, so this holds for the old leader and the new one.
+A leader no longer takes a grant or a claim for ended by its clock. It does so only as of the start of a round of heartbeats in which no voter that answered knew of an extension. The two quorums share a voter, so this holds for the old leader and the new one.
 
 - A voter says how long ago its last extension ended, and not whether one runs. A late answer could otherwise miss the first extension, and an early one the second.
 - A restarted voter has forgotten what it agreed to, so it reports an extension from its start.

@@ -137,7 +137,7 @@ Then one node took 100 calls a second while a mate was frozen, killed or deaf to
 | Cluster | Its local calls |
 |---|---|
 | Three zones | The p90 stayed under 30 ms, as it was with no fault on that busy machine. Two of 2,200 calls were lost after 1.8 s, as a call is that spills to a node which has just frozen. |
-| Two zones, and the only mate in the other one fails | None was lost. Some waited for 240 to 490 ms, until the node's own zone counted, which it now does at once. |
+| Two zones, and the only mate in the other one fails | None was lost. Some waited for 240 to 490 ms, until the node's own zone counted, which it now does at once. [Its own machine does not](bugs/paused-machine-checks-its-own-clock.md). |
 | Two nodes | Those of the first 250 ms end as `lease_lost`, and later ones are refused. Before, the node served until its lease ran out. |
 
 ## What was wrong at first

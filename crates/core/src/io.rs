@@ -398,9 +398,9 @@ impl Io {
         if !self.peers.freshen(leader, self.rpcs.time_left(id, self.now), self.now) {
             return;
         }
-        // Another leader's clock judges a command's lease. This node's own would be the only one.
+        // Another leader's clock judges a command's lease. This machine's would be the only one.
         let unchecked = self.rpcs.needs_check(id, self.now).and_then(|since| {
-            let is_own = leader == self.config.node;
+            let is_own = self.peers.shares_clock(leader);
             is_own.then_some(since).or(self.peers.unproven_since(leader, relied_on_until, self.now))
         });
         if unchecked.is_some_and(|since| !self.is_checked(since, Waiter::Rpc(id)))

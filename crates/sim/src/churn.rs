@@ -56,7 +56,10 @@ pub fn member(number: usize) -> Member {
 }
 
 pub fn join(number: usize) -> ControlRequest {
-    let Member { name, zone, peer, .. } = member(number);
+    join_as(member(number))
+}
+
+fn join_as(Member { name, zone, peer, .. }: Member) -> ControlRequest {
     ControlRequest::Member(MemberChange::Join { name, zone, peer })
 }
 
@@ -83,7 +86,7 @@ impl World {
         };
         let staying: Vec<_> = self.nodes().filter(stays).collect();
         let request = if self.dice.percent(churn.join_percent) && machines < MACHINES_MAX {
-            join(machines + 1)
+            join_as(self.setup.topology.member(machines + 1))
         } else if staying.len() > churn.members_min {
             let node = self.dice.pick(&staying);
             self.dismissed.insert(node);

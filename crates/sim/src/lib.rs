@@ -36,6 +36,7 @@ mod setup;
 mod storage;
 mod streams;
 mod sweep;
+mod topology;
 mod trace;
 mod upkeep;
 mod world;

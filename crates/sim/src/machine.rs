@@ -241,6 +241,7 @@ impl World {
             self.plan.scenario,
             Scenario::Domains
                 | Scenario::HiddenPause
+                | Scenario::PausedMachine
                 | Scenario::StaleReplay
                 | Scenario::RacingKeys
         ) || self.setup.faults.contains(&Fault::HiddenPause);
@@ -376,16 +377,23 @@ impl World {
     pub fn pause(&mut self, node: NodeId, span: Duration) -> bool {
         // Whoever sets `trust_clock` vouches that the clock runs on.
         if self.trusts_clocks() {
-            self.freeze(node, span, true);
+            self.nodes_beside(node).for_each(|node| self.freeze(node, span, true));
             return false;
         }
+        let beside: Vec<_> = self.nodes_beside(node).collect();
         let is_recent = |other: NodeId| {
             let last = self.machines[other].pauses.last();
-            other != node && last.is_some_and(|pause| self.now < pause.end + PAUSES_APART)
+            !beside.contains(&other) && last.is_some_and(|it| self.now < it.end + PAUSES_APART)
         };
-        if !self.machines[node].is_awake() || self.all_machines().any(is_recent) {
+        let is_running = beside.iter().all(|it| self.machines[*it].is_awake());
+        if !is_running || self.all_machines().any(is_recent) {
             return false;
         }
+        beside.into_iter().for_each(|node| self.stand_still(node, span));
+        true
+    }
+
+    fn stand_still(&mut self, node: NodeId, span: Duration) {
         let (now, machine) = (self.now, &mut self.machines[node]);
         machine.clock.stand_still(now, now + span);
         machine.pauses.push(now..now + span);
@@ -403,7 +411,6 @@ impl World {
             if is_alone { FaultKind::Slow } else { FaultKind::ClockStopped },
             true,
         );
-        true
     }
 
     /// A pause may end early.

@@ -8,6 +8,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use torpor_check::history::FaultKind;
+use torpor_core::config::LEASE;
 use torpor_core::event::Event;
 use torpor_core::wire::{self, Envelope, Lane, MembershipMessage, Message};
 use torpor_model::Instant;
@@ -31,7 +32,11 @@ pub struct Network {
     pub inlets: BTreeMap<NodeId, Narrows>,
     /// The same for what they send.
     pub outlets: BTreeMap<NodeId, Narrows>,
+    /// By machine.
+    uplinks: BTreeMap<NodeId, Narrows>,
     pub losses: BTreeMap<NodeId, Loss>,
+    /// By their two ends.
+    pub lossy_links: BTreeMap<BTreeSet<NodeId>, Loss>,
     barriers: BTreeMap<u64, (Barrier, Vec<Packet>)>,
     /// The barriers that stop only links. All others also stop what a third node relays.
     broken_links: BTreeSet<u64>,
@@ -39,8 +44,8 @@ pub struct Network {
     breaking: BTreeSet<(NodeId, NodeId)>,
 }
 
-/// Envelopes pass one after another. Those of the control lane do not wait, as theirs is a connection
-/// of its own that carries little.
+/// Envelopes pass one after another. At an inlet or an outlet those of the control lane do not wait, as theirs is a
+/// connection of its own that carries little.
 pub struct Narrows {
     bytes_per_second: u64,
     free_at: Instant,
@@ -78,6 +83,7 @@ struct Packet {
     from: NodeId,
     to: NodeId,
     lane: Lane,
+    hails: bool,
     bytes: Vec<u8>,
     heard: Rc<Heard>,
 }
@@ -93,6 +99,12 @@ impl Barrier {
 impl Network {
     pub fn stops(&self, from: NodeId, to: NodeId, lane: Lane) -> bool {
         self.barriers.values().any(|(barrier, _)| barrier.stops(from, to, lane))
+    }
+
+    fn loss_between(&self, from: NodeId, to: NodeId) -> Option<Loss> {
+        let mut links = self.lossy_links.iter();
+        let of_link = links.find(|(ends, _)| ends.contains(&from) && ends.contains(&to));
+        self.losses.get(&from).or(self.losses.get(&to)).or(of_link.map(|(_, loss)| loss)).copied()
     }
 
     fn stops_relayed(&self, message: &Message, to: NodeId) -> bool {
@@ -111,7 +123,8 @@ impl World {
         assert!(bytes.len() <= wire::ENVELOPE_BYTES_MAX, "an envelope of {} bytes", bytes.len());
         let sent = self.observer.sent.entry(from).or_default();
         *sent = [sent[0] + 1, sent[1] + bytes.len() as u64];
-        let (packet, weather) = (Packet { from, to, lane, bytes, heard }, self.setup.weather);
+        let (packet, weather) =
+            (Packet { from, to, lane, hails: envelope.hails, bytes, heard }, self.setup.weather);
         let wait = self.pay_for_packet(from, lane, packet.bytes.len());
         let Some(wait) = wait.filter(|_| !self.dice.percent(weather.loss_percent)) else {
             return self.lose(&packet);
@@ -129,13 +142,23 @@ impl World {
         let passed = narrows
             .filter(|_| lane != Lane::Control)
             .fold(self.now + wait, |at, narrows| narrows.pass(packet.bytes.len() as u64, at));
-        let loss = [from, to].iter().find_map(|node| self.network.losses.get(node).copied());
+        let passed = self.pass_uplink(&packet, passed) + self.setup.topology.distance(from, to);
+        let loss = self.network.loss_between(from, to);
         let repeats = loss.map_or(Duration::ZERO, |loss| loss.delay(&mut self.dice, self.now));
         let arrival = passed + lag + repeats + self.link_delay();
         let last = self.network.last_arrivals.entry((from, to, lane)).or_default();
         *last = arrival.max(*last);
         let arrival = *last;
         self.at(arrival, |world| world.arrive(packet));
+    }
+
+    /// When a packet that is sent `at` has left its machine.
+    fn pass_uplink(&mut self, packet: &Packet, at: Instant) -> Instant {
+        let topology = self.setup.topology;
+        let [from, to] = [packet.from, packet.to].map(|node| topology.machine_of(node));
+        let Some(rate) = topology.uplink.filter(|_| from != to) else { return at };
+        let uplink = self.network.uplinks.entry(from).or_insert_with(|| Narrows::new(rate));
+        uplink.pass(packet.bytes.len() as u64, at)
     }
 
     pub fn link_delay(&mut self) -> Duration {
@@ -150,9 +173,15 @@ impl World {
 
     fn arrive(&mut self, packet: Packet) {
         let Packet { from, to, lane, .. } = packet;
-        let mut barriers = self.network.barriers.values_mut();
-        match barriers.find(|(barrier, _)| barrier.stops(from, to, lane)) {
-            Some((Barrier { holds: true, .. }, held)) => held.push(packet),
+        let mut barriers = self.network.barriers.iter_mut();
+        match barriers.find(|(_, (barrier, _))| barrier.stops(from, to, lane)) {
+            Some((&id, (Barrier { holds: true, .. }, held))) => {
+                let is_doubted = packet.hails && self.network.broken_links.contains(&id);
+                held.push(packet);
+                if is_doubted {
+                    self.after(LEASE, move |world| world.end_session(id));
+                }
+            }
             Some(_) => self.lose(&packet),
             None => match self.pay_for_packet(to, lane, packet.bytes.len()) {
                 Some(Duration::ZERO) => self.deliver(packet),
@@ -160,6 +189,13 @@ impl World {
                 None => self.lose(&packet),
             },
         }
+    }
+
+    /// A driver ends a session whose hail gets no answer. From then on it drops each envelope, and reports that.
+    fn end_session(&mut self, broken_link: u64) {
+        let Some((barrier, held)) = self.network.barriers.get_mut(&broken_link) else { return };
+        barrier.holds = false;
+        std::mem::take(held).iter().for_each(|packet| self.lose(packet));
     }
 
     fn deliver(&mut self, packet: Packet) {
@@ -220,6 +256,7 @@ impl World {
 
     pub fn lift_all(&mut self) {
         self.network.losses.clear();
+        self.network.lossy_links.clear();
         self.network.lags.clear();
         self.network.inlets.clear();
         self.network.outlets.clear();

@@ -16,6 +16,7 @@ use torpor_model::limits::OUTCOME_MAX;
 use crate::dice::{Dice, ms, secs, us};
 use crate::faults::{Fault, SPAN_MAX};
 use crate::scenarios::code::hasty;
+use crate::topology::Topology;
 
 /// The seeds in which members come and go.
 const CHURN_PERCENT: u32 = 20;
@@ -27,6 +28,7 @@ pub struct Setup {
     /// Replaces that of each node's bounds. With the real one, no key expires within a short run.
     pub key_margin: Option<Duration>,
     pub drifts: bool,
+    pub topology: Topology,
     pub weather: Weather,
     pub capacity: Capacity,
     /// The usual time of a synced commit.
@@ -184,6 +186,7 @@ impl Setup {
             bounds: vec![Bounds::new(2, 64); nodes.into()],
             key_margin: None,
             drifts: true,
+            topology: Topology::RACK,
             weather: Weather::FAIR,
             capacity: Capacity::UNLIMITED,
             sync_time: ms(1),
@@ -221,6 +224,7 @@ impl Setup {
         Setup {
             bounds: (0..nodes).map(|_| if alike { shared } else { draw_bounds(dice) }).collect(),
             drifts: dice.percent(70),
+            topology: Topology::RACK,
             weather: Weather::draw(dice),
             capacity: Capacity::draw(dice),
             sync_time: dice.pick(&[us(200), ms(2), ms(10), ms(30)]),

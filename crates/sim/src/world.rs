@@ -22,7 +22,7 @@ use crate::rare::{Rare, State};
 use crate::report::{Failure, Report};
 use crate::setup::Setup;
 use crate::trace::{Trace, trace};
-use crate::{Plan, churn, guests};
+use crate::{Plan, guests};
 
 /// More than this with no time passing to speak of is a livelock.
 const EVENTS_PER_MS_AND_NODE_MAX: u64 = 100_000;
@@ -80,7 +80,8 @@ impl World {
     pub fn new(plan: Plan, mut setup: Setup, mut dice: Dice, trace: Option<Trace>) -> World {
         setup.bounds.iter_mut().for_each(|it| it.key_margin = setup.key_margin);
         let count = setup.bounds.len();
-        let map = Arc::new(ClusterMap::found((1..=count).map(churn::member).collect()));
+        let members = (1..=count).map(|number| setup.topology.member(number));
+        let map = Arc::new(ClusterMap::found(members.collect()));
         let machines = (0..count).map(|_| Machine::new(&mut dice, setup.drifts, map.clone()));
         let (machines, mut observer) = (machines.collect(), Observer::default());
         observer.lineage.add(&map);
@@ -120,6 +121,18 @@ impl World {
     /// Removed nodes too, which run on and must do no harm.
     pub fn all_machines(&self) -> impl Iterator<Item = NodeId> + use<> {
         (1..=self.machines.0.len() as u16).map(NodeId)
+    }
+
+    /// The nodes on the same machine, itself among them.
+    pub fn nodes_beside(&self, node: NodeId) -> impl Iterator<Item = NodeId> + use<> {
+        let topology = self.setup.topology;
+        self.all_machines().filter(move |it| topology.machine_of(*it) == topology.machine_of(node))
+    }
+
+    /// The members on other machines.
+    pub fn nodes_apart_from(&self, node: NodeId) -> impl Iterator<Item = NodeId> + use<> {
+        let topology = self.setup.topology;
+        self.nodes().filter(move |it| topology.machine_of(*it) != topology.machine_of(node))
     }
 
     pub fn shard_of(&self, service: &ServiceId) -> GroupId {

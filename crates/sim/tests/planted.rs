@@ -39,6 +39,7 @@ fn likeliest(bug: Bug) -> (Scenario, Option<u16>) {
         Bug::ClaimOnStaleRoute | Bug::LeapSparesEdge | Bug::LeapTimesOut => Scenario::HiddenPause,
         Bug::OutliveClaim | Bug::OutliveTick => Scenario::GivenUp,
         Bug::StaleRouteShows | Bug::TrustStranger | Bug::RenewUnwatched => Scenario::HiddenPause,
+        Bug::TrustOwnMachine | Bug::ForwardWithinMachine => Scenario::PausedMachine,
         Bug::EndlessStreamFence
         | Bug::EndIsSuccess
         | Bug::EndlessUploadFence
@@ -92,6 +93,9 @@ fn likeliest(bug: Bug) -> (Scenario, Option<u16>) {
         Bug::SickLeaderStays | Bug::SickAmongSlow | Bug::NoProbation | Bug::NoDetour => {
             Scenario::SickNode
         }
+        Bug::DropsEndSessions | Bug::UntestedLink | Bug::NoLinkProbation => Scenario::BrokenLinks,
+        Bug::ExtendOldGrants => Scenario::DeadMinority,
+        Bug::PullEndsWithTerm | Bug::SickByOwnQueue => Scenario::NarrowUplinks,
         Bug::TrustAfterWait => Scenario::OldVolume,
         Bug::TrustLoneDisk => Scenario::LoneDisk,
         Bug::DeafToNotices | Bug::NoRecoveryEpochFence => Scenario::ForgottenMember,
@@ -127,6 +131,8 @@ fn likeliest(bug: Bug) -> (Scenario, Option<u16>) {
         | Scenario::RecoveredOutcomes
         | Scenario::LeaderInMinority
         | Scenario::HiddenPause
+        | Scenario::PausedMachine
+        | Scenario::NarrowUplinks
         | Scenario::QuietPairs => None,
         _ => (!larger.contains(&scenario)).then_some(3),
     };

@@ -206,6 +206,10 @@ bugs! {
     RefuseWhatMayCount,
     /// A peer that did not hear this node before a pause counts as a check of its clock.
     TrustStranger,
+    /// So does a peer on the same machine, although the others can go on without that.
+    TrustOwnMachine,
+    /// What passes between two nodes of one machine needs no check.
+    ForwardWithinMachine,
     /// A peer that has been quiet for long is thought to hide no pause.
     TrustQuietPeer,
     /// A lease is renewed although no peer can tell that it has had no gap.
@@ -256,6 +260,18 @@ bugs! {
     NoProbation,
     /// A node never seeks a peer through a third.
     NoDetour,
+    /// Each envelope that a broken link drops ends the sessions that a relay carries.
+    DropsEndSessions,
+    /// A link is tested only on a detour, so its connection for calls can die unnoticed.
+    UntestedLink,
+    /// A link that keeps stalling is used again as soon as it answers.
+    NoLinkProbation,
+    /// A replica extends leases because its grants are old, although they keep coming.
+    ExtendOldGrants,
+    /// A new term ends the pull of a snapshot.
+    PullEndsWithTerm,
+    /// A node blames its network for heartbeats that wait behind its own snapshot.
+    SickByOwnQueue,
     /// A suspension leaves the tenant's routes in the cache.
     SuspensionKeepsRoutes,
     /// A replica confirms a suspension, whatever the sublease holders under it know.

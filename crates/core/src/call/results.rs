@@ -1,6 +1,6 @@
 //! A holder's last word on a call, which leaves only once a second clock bears its route out.
 //!
-//! A dispatch brings that of its entry, unless the entry is this node or was quiet for long. Then the result waits
+//! A dispatch brings that of its entry, unless the entry is on this machine or was quiet for long. Then the result waits
 //! for a check of the clock, which was asked for when the call was pinned. A result that gets none, or whose
 //! route turns out to have been stale, is withheld: its client learns only that the call was lost.
 
@@ -58,7 +58,7 @@ impl LastWord {
         if !(is_success && self.id.request.origin() == Origin::Service) {
             self.written = Written::default();
         }
-        let since = match self.id.entry == io.config.node {
+        let since = match io.peers.shares_clock(self.id.entry) {
             true if is_success => Some(self.arrival.received.max(io.now - CHECK_LASTS)),
             true => Some(self.arrival.received),
             false => {

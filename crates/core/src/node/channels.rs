@@ -232,7 +232,7 @@ impl Channels {
 /// The fence on the leader's clock. None until two clocks vouch for it, as for a write.
 fn fence_for(leader: NodeId, (made_at, fence): (Instant, Instant), io: &mut Io) -> Option<Instant> {
     io.peers.freshen(leader, fence - io.now, io.now).then_some(())?;
-    let is_own = leader == io.config.node;
+    let is_own = io.peers.shares_clock(leader);
     let unchecked = is_own.then_some(made_at).or(io.peers.unproven_since(leader, fence, io.now));
     unchecked.is_none_or(|since| io.peers.clock.check(since)).then_some(())?;
     Some(io.peers.translate(leader, fence, io.now))

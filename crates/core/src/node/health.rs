@@ -40,6 +40,11 @@ impl Io {
     /// How much longer than usual `group` may take to elect a leader or to move, by what a quorum of its
     /// replicas says of their delay. A key waits so much longer for its ledger.
     pub fn slowness(&self, group: GroupId) -> Duration {
+        (self.slow_sync(group) * SYNCS_IN_A_MOVE).min(SLOWNESS_MAX)
+    }
+
+    /// That delay, if it is long enough to matter.
+    pub fn slow_sync(&self, group: GroupId) -> Duration {
         let replicas = self.config.map.replicas(group).iter();
         let mut delays: Vec<_> =
             replicas.filter_map(|it| Some(self.peers.peer_status(*it, self.now)?.delay)).collect();
@@ -47,8 +52,7 @@ impl Io {
         // Outside its pool a node hears few statuses, and goes by its own.
         let own = self.peers.peer_status(self.config.node, self.now).map(|it| &it.delay);
         let delay = delays.get(self.config.map.quorum(group) - 1).or(own);
-        let delay = delay.filter(|it| (SLOW_MIN..STALLED_MIN).contains(*it));
-        delay.map_or(Duration::ZERO, |it| (*it * SYNCS_IN_A_MOVE).min(SLOWNESS_MAX))
+        delay.copied().filter(|it| (SLOW_MIN..STALLED_MIN).contains(it)).unwrap_or_default()
     }
 }
 
@@ -103,7 +107,9 @@ impl Node {
     pub(super) fn tick_health(&mut self) {
         let (mates, was_sick) = (self.mates(), self.health.sickness().is_some());
         let io = &mut self.io;
-        self.health.links.tick(|mate| io.peers.lateness_at(mate));
+        // A queue of its own making delays only what it sends, and would move with the lead.
+        let is_queuing = io.peers.sends_bulk(io.now) && !io.planted(Bug::SickByOwnQueue);
+        self.health.links.tick(|mate| Some(io.peers.lateness_at(mate)? * u32::from(!is_queuing)));
         self.health.tick(mates, io.config.planted, io.now);
         let is_sick = self.health.sickness().is_some();
         if is_sick != was_sick {

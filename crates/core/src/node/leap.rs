@@ -46,6 +46,7 @@ impl Node {
     /// The clock may have been behind, if it has leapt, or if a stranger has checked it after a long silence.
     pub(super) fn act_on_doubt(&mut self) {
         let Some(since) = self.io.peers.clock.take_doubt() else { return };
+        self.early_renewals.clear();
         let leaders = self.groups.values_mut().filter_map(|group| group.leader.as_mut());
         leaders.for_each(|leader| leader.put_reads_behind_writes(&mut self.io));
         // A name lease outlasts that silence, and a driver has copies of it.

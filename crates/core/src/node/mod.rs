@@ -28,7 +28,7 @@ use torpor_model::host_call::FromGuest;
 use torpor_model::{Code, Instant, Name};
 use torpor_state::Incarnation;
 use torpor_state::disk::Recovered;
-use torpor_state::map::GroupId;
+use torpor_state::map::{GroupId, NodeId};
 use torpor_state::planted::Bug;
 
 use self::awaited::Overruling;
@@ -58,6 +58,7 @@ use crate::shard::lease::{RouteLeases, renew_claims};
 use crate::telemetry::calls::{Gathering, OwnCalls};
 use crate::telemetry::logs::Logs;
 use crate::tenancy;
+use crate::wire::LeaseMessage;
 
 pub struct Node {
     name: Name,
@@ -72,6 +73,8 @@ pub struct Node {
     yielding: Yielding,
     groups: Groups,
     leases: RouteLeases,
+    /// Renewals from this machine that wait for a second clock, for a lease at most.
+    early_renewals: Vec<(Instant, NodeId, LeaseMessage)>,
     names: Names,
     channels: Channels,
     entry: Entry,
@@ -121,6 +124,7 @@ impl Node {
             yielding: Yielding::default(),
             groups: Groups::default(),
             leases: RouteLeases::new(now),
+            early_renewals: Vec::new(),
             names: Names::default(),
             channels: Channels::new(&io.config),
             entry: Entry::default(),
@@ -218,6 +222,8 @@ impl Node {
             Event::Envelope { from, envelope } => self.open(from, envelope),
             Event::LinkBroke { peer } => self.link_broke(peer),
             Event::Outrun { peer, epoch } => _ = self.admits(peer, epoch),
+            // A firewall can refuse connections in the name of a peer that a relay still reaches.
+            Event::PeerGone { peer } if io.peers.has_relay(peer) => {}
             Event::PeerGone { peer } => {
                 self.groups.values_mut().for_each(|group| group.replica.peer_gone(peer, io));
                 let leaders = self.groups.values_mut().filter_map(|group| group.leader.as_mut());
@@ -391,6 +397,7 @@ impl Node {
         self.disowned.clear();
         let stalled = self.writes.tick() || self.recovery.is_shut_out;
         self.io.peers.clock.tick(self.io.now);
+        self.retry_renewals();
         self.retry_waiters(|_| true);
         self.tick_map();
         self.tick_recovery();
@@ -433,7 +440,7 @@ impl Node {
         for peer in io.peers.take_departed(io.now) {
             self.part_with(peer);
         }
-        self.tick_detours();
+        self.tick_links();
         self.tick_leaving();
         self.tick_stop();
         self.tick_switch();

@@ -84,7 +84,7 @@ impl Node {
             call_delay: self.call_delay(now),
             late: self.health.links.report.clone(),
             sick: self.health.sickness(),
-            unreached: self.io.peers.unreached(),
+            unreached: self.io.peers.unreached(self.io.now),
             room: Some(
                 self.io.disk.room(shards).refusing_copy(lacks_room).hanging(self.writes.hangs()),
             ),

@@ -243,7 +243,7 @@ impl Replica {
         self.track_learners(io);
         self.yield_to_first(io);
         self.yield_root(io);
-        if self.leads() || self.counts_toward_election() {
+        if self.leads() || (self.counts_toward_election() && !self.awaits_votes(io)) {
             self.raft.tick();
         } else {
             // Raft must still learn that its leader is silent, or it would refuse all candidates.
@@ -252,10 +252,10 @@ impl Replica {
             *elapsed += usize::from(knows_leader && *elapsed < ELECTION_TICKS);
         }
 
-        let term = self.term();
+        let (term, committed) = (self.term(), self.committed());
         self.end_finished_pull();
         self.pull_lacked_room |= self.pull.as_ref().is_some_and(|pull| pull.lacks_room);
-        self.pull.take_if(|pull| !pull.tick(term, io));
+        self.pull.take_if(|pull| !pull.tick(term, committed, io));
         if self.pull.is_none() && !self.is_restoring() {
             self.writer.drop_staged();
         }
@@ -276,6 +276,12 @@ impl Replica {
             && !self.deadlock.rests()
             && self.writer.is_synced()
             && self.term_age.1 + ELECTION_TICKS >= ELECTION_TICKS << doublings
+    }
+
+    /// Whether it is a candidate whose voters may still be syncing their votes, each behind another write.
+    fn awaits_votes(&self, io: &Io) -> bool {
+        self.raft.raft.state == StateRole::Candidate
+            && io.now - self.voted_at < io.slow_sync(self.group)
     }
 
     /// Whether the candidate that has its vote may be about to win. On slow disks, a pre-vote for the
@@ -317,10 +323,15 @@ impl Replica {
             }
             GroupMessage::StepIn => unreachable!("its group takes that"),
             GroupMessage::Vouch(position) => self.try_clear(Some(position), io),
-            GroupMessage::Snapshot(SnapshotMessage::Pull(request)) => match self.leads() {
-                true => self.offers.request(self.group, from, request, self.applied.index, io),
-                false => self.send_piece(from, request, None, io),
-            },
+            GroupMessage::Snapshot(SnapshotMessage::Pull(request)) => {
+                match self.leads() || self.offers.has(from) {
+                    true => self.offers.request(self.group, from, request, self.applied.index, io),
+                    false => self.send_piece(from, request, None, io),
+                }
+            }
+            GroupMessage::Snapshot(SnapshotMessage::Elsewhere { position, bytes }) => {
+                self.offers.follow(from, position, bytes)
+            }
             GroupMessage::Snapshot(message) => {
                 let pull = self.pull.as_mut();
                 if let Some(stage) = pull.and_then(|pull| pull.receive(from, message, io)) {
@@ -370,8 +381,10 @@ impl Replica {
                 return self.step_heartbeat_response(message);
             }
             MessageType::MsgSnapshot if self.needs_rows(&message) => {
-                if self.pull.is_none() && !self.is_restoring() && !self.writer.is_staging() {
-                    self.pull = Some(Pull::start(self.group, message, io));
+                if let Some(pull) = &mut self.pull {
+                    pull.renew(message, io).into_iter().for_each(|offer| self.step_raft(offer));
+                } else if !self.is_restoring() && !self.writer.is_staging() {
+                    self.pull = Some(Pull::start(self.group, message, self.committed(), io));
                 }
                 return;
             }

@@ -6,6 +6,9 @@
 //! A piece is sent again only once it is known to be lost, so a slow link costs only its own time. If
 //! more is written during a pass over the rows than the leader's log may hold, another pass sends only
 //! the rows that have changed. So the passes get shorter, as long as the link is faster than the writes.
+//!
+//! The rows are committed, so no election spoils them. A pull goes on from its *source*, the leader that first offered
+//! it, and ends with the offer of whichever node leads by then.
 
 mod offers;
 mod pull;
@@ -41,8 +44,10 @@ pub enum SnapshotMessage {
     Piece { request: PieceRequest, changes: Changes, outrun: bool },
     /// Answers a repeat. It follows the piece on its lane, so it comes first only if that was lost.
     Sent { number: u64 },
-    /// The sender does not lead, or no longer has the state that the request is about.
+    /// The sender has offered nothing, or no longer has the state that the request is about.
     Refused { number: u64 },
+    /// To a leader that is not the source, so that it keeps its log: the state of this pass, and its bytes so far.
+    Elsewhere { position: LogPosition, bytes: u64 },
 }
 
 impl SnapshotMessage {

@@ -209,7 +209,7 @@ impl Group {
         }
         let confirmed = self.replica.poll(repair.awaited(), io);
         if let (Some(round), Some(leader)) = (confirmed, &mut self.leader) {
-            leader.confirmed(round, self.replica.extensions_end(), io);
+            leader.confirmed(round, self.replica.extensions_end(round), io);
             if leader.has_reads_for_round() {
                 return self.poll(repair, copied, io);
             }

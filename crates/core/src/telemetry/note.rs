@@ -28,7 +28,7 @@ notes! {
     FellSick "is sick: it serves much worse than the other replicas, and `torpor cluster status` says why",
     SickYielded "hands over the lead, because it is sick",
     WellAgain "no longer counts as sick",
-    LinkDetoured "has not reached a member for 2 s, and speaks to it through a third",
+    LinkDetoured "its link to a member is down or keeps stalling, so it goes round that",
     TooManyDisksLost "cannot rejoin, because a quorum of replicas lost their disks",
     VoteWithheld "refused a vote to a candidate that may lack committed entries",
     Rebuilt "caught up after losing its disk",

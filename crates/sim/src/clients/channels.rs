@@ -136,7 +136,7 @@ impl World {
         self.tell(entry, Event::Channel(ChannelEvent::Subscribe { socket: id, changes }));
     }
 
-    fn hang_up_socket(&mut self, id: SocketId) {
+    pub fn hang_up_socket(&mut self, id: SocketId) {
         self.socket(id).record.is_closed = true;
         let entry = self.socket(id).entry;
         self.tell(entry, Event::Channel(ChannelEvent::Closed(id)));

@@ -72,8 +72,10 @@ impl World {
         for (node, leapt) in self.leaps() {
             let by = leapt - before[&node];
             let may_leap = !self.machines[node].pauses.is_empty();
-            let is_right =
-                if node == paused { by >= shortest(span) } else { may_leap || by.is_zero() };
+            let is_right = match self.nodes_beside(paused).any(|it| it == node) {
+                true => by >= shortest(span),
+                false => may_leap || by.is_zero(),
+            };
             if !is_right {
                 let detail = format!("n{} leapt {by:?} for {span:?} at n{}", node.0, paused.0);
                 self.fail("WrongLeap", detail);

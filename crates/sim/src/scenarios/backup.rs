@@ -21,7 +21,7 @@ use torpor_store::Store;
 
 use super::{hot, measure};
 use crate::Scenario;
-use crate::churn::{self, Churn};
+use crate::churn::Churn;
 use crate::clients::{CallDraft, KEYS, STORE, signer};
 use crate::clock::true_unix_ms;
 use crate::dice::{Dice, ms, secs};
@@ -210,7 +210,7 @@ pub fn with_restored(
     setup: Setup,
     play: impl FnOnce(&mut World, &mut World) -> Script,
 ) -> Script {
-    let members = (1..=setup.bounds.len()).map(churn::member).collect();
+    let members = (1..=setup.bounds.len()).map(|it| setup.topology.member(it)).collect();
     let mut new = World::new(old.plan, setup, Dice::new(old.dice.any()), old.trace.take());
     let starts = backup.shards.iter().map(|(part, _)| part.start).collect();
     let lot = NonZeroU32::MIN.saturating_add(Dice::new(old.now.0).any() as u32);

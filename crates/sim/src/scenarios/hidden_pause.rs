@@ -23,6 +23,7 @@ use crate::faults::{Ambush, Fault, Moment, PAUSES_APART, SPAN_MAX, Topic};
 use crate::machine::Lag;
 use crate::network::Barrier;
 use crate::setup::Setup;
+use crate::topology::Topology;
 use crate::world::{Script, World};
 
 const PAUSE_MIN: Duration = ms(50);
@@ -39,6 +40,10 @@ type Scene = fn(&mut World, &ServiceId) -> Script;
 
 pub fn setup(setup: Setup, dice: &mut Dice) -> Setup {
     if dice.percent(30) { hot::always(setup) } else { setup }
+}
+
+pub fn shared_setup(calm: Setup, dice: &mut Dice) -> Setup {
+    setup(Setup { topology: Topology { nodes_per_machine: 2, ..Topology::RACK }, ..calm }, dice)
 }
 
 pub fn play(world: &mut World) -> Script {
@@ -138,6 +143,10 @@ fn stale_route(world: &mut World, service: &ServiceId) -> Script {
         call(world, node, to(service, target));
     }
     call(world, node, CallDraft::plain(&absent));
+    // One that is no replica forwards its call.
+    for beside in world.nodes_beside(node).filter(|it| *it != node) {
+        (0..GUESTS).for_each(|_| call(world, beside, CallDraft::plain(service)));
+    }
     // Some of these are refused too late, which makes them failures.
     for _ in 0..20 * GUESTS {
         let timeout = Some(world.dice.scale(us(100), ms(10)));
@@ -173,7 +182,7 @@ fn new_peers(world: &mut World, service: &ServiceId) -> Script {
     pause(world, node, secs(8));
     separate(world, node, secs(8), false);
     roll_out(world, service, node)?;
-    world.nodes().filter(|it| *it != node).for_each(|other| world.stop(other, ms(100)));
+    world.nodes_apart_from(node).for_each(|other| world.stop(other, ms(100)));
     world.run_for(thaw_at - ms(50) - world.now);
     for _ in 0..GUESTS {
         for target in ["/echo", "/sleep/2500", "/sleep/3000/fetch/a.test"] {
@@ -216,8 +225,7 @@ fn whole_leap(world: &mut World, service: &ServiceId) -> Script {
 /// Writes wait for a leader until their calls have failed, and its own guests then use the same data.
 fn late_writes(world: &mut World, service: &ServiceId) -> Script {
     let leader = leader(world, service)?;
-    let replicas = world.map.replicas(world.shard_of(service)).to_vec();
-    let other = *replicas.iter().find(|it| **it != leader).expect("there are several");
+    let other = replica_apart_from(world, service, leader);
     for _ in 0..GUESTS {
         for entry in [leader, other] {
             call(world, entry, CallDraft { timeout: Some(ms(120)), ..to(service, WRITER) });
@@ -240,7 +248,7 @@ fn late_writes(world: &mut World, service: &ServiceId) -> Script {
 /// The same, but all peers restart early in the pause. They then confirm reads, and cannot show the rest of it.
 fn late_writes_of_former_peers(world: &mut World, service: &ServiceId) -> Script {
     let leader = leader(world, service)?;
-    let others: Vec<_> = world.nodes().filter(|it| *it != leader).collect();
+    let others: Vec<_> = world.nodes_apart_from(leader).collect();
     let writer = others[0];
     world.call_until_success(writer, service)?;
     for _ in 0..GUESTS {
@@ -268,8 +276,7 @@ fn late_writes_of_former_peers(world: &mut World, service: &ServiceId) -> Script
 /// A leader leaps again and again while it waits out the lease of a replica that it cannot reach.
 fn early_acknowledgment(world: &mut World, service: &ServiceId) -> Script {
     let leader = leader(world, service)?;
-    let replicas = world.map.replicas(world.shard_of(service)).to_vec();
-    let cut_off = *replicas.iter().find(|it| **it != leader).expect("there are several");
+    let cut_off = replica_apart_from(world, service, leader);
     let (upload, change) = world.draft_deploy(service, 100);
     _ = world.ask(Some(leader), &upload)?;
     separate(world, cut_off, secs(3), false);
@@ -301,8 +308,8 @@ fn after_quiet(world: &mut World, service: &ServiceId) -> Script {
     let (own, others) = ([holder].into(), world.nodes().filter(|it| *it != entry).collect());
     let barrier = Barrier { from: own, to: others, both_ways: true, lane: None, holds: false };
     world.raise(barrier, span + secs(1));
-    let deployer = replicas.iter().copied().find(|it| *it != holder);
-    world.deploy(service, deployer)?;
+    let deployer = replica_apart_from(world, service, holder);
+    world.deploy(service, Some(deployer))?;
     world.run_for(thaw_at - world.now);
     // Its only way to the service is through the holder.
     let (from, to) = ([entry].into(), replicas.into_iter().filter(|it| *it != holder).collect());
@@ -339,12 +346,12 @@ fn deafen(world: &mut World, node: NodeId, span: Duration) {
 }
 
 fn separate(world: &mut World, node: NodeId, span: Duration, holds: bool) {
-    let (from, to) = ([node].into(), world.nodes().filter(|it| *it != node).collect());
+    let (from, to) = (world.nodes_beside(node).collect(), world.nodes_apart_from(node).collect());
     world.raise(Barrier { from, to, both_ways: true, lane: None, holds }, span);
 }
 
 fn roll_out(world: &mut World, service: &ServiceId, paused: NodeId) -> Script {
-    let entry = world.nodes().find(|it| *it != paused);
+    let entry = world.nodes_apart_from(paused).next();
     world.deploy(service, entry)
 }
 
@@ -354,6 +361,11 @@ fn leader(world: &mut World, service: &ServiceId) -> Script<NodeId> {
 
 fn any_replica(world: &mut World, service: &ServiceId) -> NodeId {
     world.dice.pick(world.map.replicas(world.shard_of(service)))
+}
+
+fn replica_apart_from(world: &World, service: &ServiceId, node: NodeId) -> NodeId {
+    let replicas = world.map.replicas(world.shard_of(service));
+    world.nodes_apart_from(node).find(|it| replicas.contains(it)).expect("there are several")
 }
 
 /// A node that forwards the service's calls, and has just done so. Small clusters have none.

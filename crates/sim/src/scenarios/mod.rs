@@ -3,6 +3,7 @@
 mod activity;
 mod alone;
 pub mod backup;
+mod broken_links;
 mod broken_recovery;
 mod call_records;
 mod catalog;
@@ -53,6 +54,7 @@ mod slowness;
 mod stores;
 mod streams;
 mod tenants;
+mod topologies;
 mod traffic;
 mod unaware;
 mod uneven;
@@ -75,7 +77,13 @@ const ABSENTEE_SEEDS: u64 = 100;
 pub fn setup(plan: &Plan, dice: &mut Dice) -> Setup {
     let mut calm = |sizes: &[u16]| Setup::calm(plan.nodes.unwrap_or_else(|| dice.pick(sizes)));
     match plan.scenario {
-        Scenario::Random => sickness::sometimes(Setup::draw(dice, plan.nodes), plan.seed),
+        Scenario::Random => {
+            let setup = sickness::sometimes(Setup::draw(dice, plan.nodes), plan.seed);
+            topologies::sometimes(setup, plan.seed)
+        }
+        Scenario::BrokenLinks => broken_links::setup(calm(&[3, 5])),
+        Scenario::DeadMinority => topologies::drawn(calm(&[3, 3, 5, 10]), dice),
+        Scenario::NarrowUplinks => topologies::narrow_setup(calm(&[5])),
         Scenario::SickNode => sickness::setup(calm(&[3, 5, 5, 10])),
         Scenario::RealGuests => {
             let nodes = plan.nodes.or_else(|| Some(dice.pick(&[1, 3, 5])));
@@ -118,6 +126,7 @@ pub fn setup(plan: &Plan, dice: &mut Dice) -> Setup {
         Scenario::Tenants => hot::always(calm(&[3, 10, 10])),
         Scenario::PausedHolder => calm(&[3, 5, 10, 10]),
         Scenario::HiddenPause => hidden_pause::setup(calm(&[3, 3, 5, 10, 10, 10, 25]), dice),
+        Scenario::PausedMachine => hidden_pause::shared_setup(calm(&[5, 6, 10]), dice),
         Scenario::WakeStorm | Scenario::CatalogGrowth => calm(&[3, 5, 10]),
         Scenario::RestartWhileDown | Scenario::OldVolume | Scenario::SlowLeader => calm(&[3, 3, 5]),
         Scenario::PowerCut => calm(&[3, 4, 5, 5, 7]),
@@ -254,7 +263,7 @@ pub fn play(world: &mut World) -> Script {
         Scenario::Replace => placement::replace(world)?,
         Scenario::RootDown => placement::root_down(world)?,
         Scenario::PausedHolder => paused_holder::play(world)?,
-        Scenario::HiddenPause => hidden_pause::play(world)?,
+        Scenario::HiddenPause | Scenario::PausedMachine => hidden_pause::play(world)?,
         Scenario::Schedules => schedules::play(world)?,
         Scenario::WrongClock => clocks::wrong_clock(world)?,
         Scenario::TroubledTicks => clocks::troubled_ticks(world)?,
@@ -283,6 +292,9 @@ pub fn play(world: &mut World) -> Script {
         Scenario::ForgottenAck => reboots::forgotten_ack(world)?,
         Scenario::SlowElection => slow_election::play(world)?,
         Scenario::SickNode => sickness::play(world)?,
+        Scenario::BrokenLinks => broken_links::play(world)?,
+        Scenario::DeadMinority => topologies::dead_minority(world)?,
+        Scenario::NarrowUplinks => topologies::rebuild(world)?,
         Scenario::SlowLeader => slowness::slow_leader(world)?,
         Scenario::RollingRestart => rolling::restart(world)?,
         Scenario::RollingUpgrade => rolling::upgrade(world)?,

@@ -25,7 +25,7 @@ use crate::world::{Script, World};
 const KIB: u64 = 1 << 10;
 /// Of each key that fills the rows, and of them all.
 const OUTCOME_BYTES: u64 = 32 * KIB;
-const ROWS_BYTES: u64 = 3 << 20;
+pub(super) const ROWS_BYTES: u64 = 3 << 20;
 
 pub fn setup(mut setup: Setup) -> Setup {
     setup.workload.services = 1;
@@ -36,14 +36,20 @@ pub fn setup(mut setup: Setup) -> Setup {
 }
 
 /// A call whose outcome has `bytes` that no compression shrinks.
-fn record(world: &mut World, entry: NodeId, service: &ServiceId, key: CallKey, bytes: u64) {
+pub(super) fn record(
+    world: &mut World,
+    entry: NodeId,
+    service: &ServiceId,
+    key: CallKey,
+    bytes: u64,
+) {
     let body: Vec<u8> = (0..bytes / 8).flat_map(|_| world.dice.any().to_le_bytes()).collect();
     let draft = CallDraft { key: Some(key), body: body.into(), ..CallDraft::plain(service) };
     world.call(entry, draft, Box::new(|_, _| {}));
 }
 
 /// Deploys a service, and returns it with its shard's leader and a follower.
-fn start(world: &mut World) -> Script<(ServiceId, NodeId, NodeId)> {
+pub(super) fn start(world: &mut World) -> Script<(ServiceId, NodeId, NodeId)> {
     let service = prepare(world)?.remove(0);
     let shard = world.shard_of(&service);
     let leader = world.wait_for("a leader", RECOVERY, |world| world.leader_of(shard))?;
@@ -60,7 +66,7 @@ fn fill(world: &mut World, entry: NodeId, service: &ServiceId, gap: Duration) ->
     world.wait_for_answers()
 }
 
-fn count(world: &World, note: Note) -> u64 {
+pub(super) fn count(world: &World, note: Note) -> u64 {
     world.reached.get(&State::Note(note)).copied().unwrap_or(0)
 }
 

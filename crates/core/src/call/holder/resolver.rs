@@ -326,7 +326,7 @@ fn pin(
     // Its result will need this, so the question goes beside the wake and the run. A key-value operation
     // brings the answer anyway.
     let has_data = !revision.capabilities.key_value_stores.is_empty();
-    if accepted.id.entry == io.config.node && accepted.call.key.is_none() && !has_data {
+    if io.peers.shares_clock(accepted.id.entry) && accepted.call.key.is_none() && !has_data {
         io.peers.clock.check_route(accepted.arrival.received);
     }
     let Some(component) = binding.component else {

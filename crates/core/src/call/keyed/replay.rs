@@ -57,7 +57,7 @@ impl Keyed {
             if call.is_earlier_owners(record, io));
         let may_replay =
             !is_erased && leases.may_replay(io.config.map.shard_of(call.ledger), found, io);
-        let unchecked = match id.entry == io.config.node {
+        let unchecked = match io.peers.shares_clock(id.entry) {
             true => Some(call.arrival.received),
             false => io.peers.stranger_since(id.entry),
         };

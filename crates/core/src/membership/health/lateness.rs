@@ -1,7 +1,7 @@
 //! How late things have been in the last two seconds: this node's timer, and the envelopes on its links.
 //!
 //! An envelope is late by what it took beyond the quickest on its link, so distance counts for nothing. Only the
-//! control lane is timed. It carries little, and so shows lost packets and not a busy link.
+//! control lane is timed. It carries little, and so shows lost packets, unless it waits in its sender's uplink.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

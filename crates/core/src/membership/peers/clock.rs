@@ -13,6 +13,9 @@
 //!   that are so much shorter, and no check is needed unless that takes half of what is left.
 //! - A node with every replica needs no check of a route, as no change is acknowledged without it. But another
 //!   member can report a call's failure without it. So effects and reads need one while it shares a lease with any.
+//! - A peer on the same [machine](super::machine) checks a route only if no change is acknowledged without that
+//!   machine. It checks an effect or a read only if, besides, no other machine can still have a lease. Once it has
+//!   leapt, it is a stranger.
 //!
 //! It assumes that two machines' clocks do not stop together. A pause that is shorter than the way to a
 //! peer, plus a twentieth of the time since that last heard this node, passes for drift.
@@ -25,18 +28,16 @@ use torpor_model::{Code, Instant, MachineTime, Problem};
 use torpor_state::map::{ClusterMap, NodeId};
 use torpor_state::planted::{Bug, Planted};
 
-use super::Peers;
 use super::check_delay::CheckDelay;
 use super::free_checks::FreeChecks;
 use super::leaps::{Leap, Leaps};
+use super::machine::Others;
+use super::{Peer, Peers};
 use crate::config::{Config, LEASE, TICK, max_elapsed};
 use crate::wire::{ClockBound, Envelope, MembershipMessage};
 
 /// A peer's bound falls short by under one part in this many of its age, as it allows for drift.
 const SHORTFALL_PARTS: u32 = 16;
-/// Nodes of one machine are paused together. One counts once the pool mates on other machines have
-/// echoed nothing new for this long.
-const MACHINES_SILENT_AFTER: Duration = Duration::from_millis(250);
 /// Another peer is asked after twice the usual round trip, but no sooner than this.
 const ASK_NEXT_AFTER_MIN: Duration = Duration::from_millis(2);
 /// So far does a bound fall short that is a tick old. Another zone is preferred only if it is nearer by more.
@@ -47,6 +48,7 @@ pub(crate) struct Clock {
     /// It needs no check, as its operator says so or nobody can acknowledge anything without this node.
     is_trusted: bool,
     is_alone: bool,
+    others: Others,
     /// The last end of the call leases that it has from other nodes, and of the subleases that it has given them.
     shares_lease_until: Option<Instant>,
     planted: Planted,
@@ -62,11 +64,12 @@ pub(crate) struct Clock {
     doubted: Range<Instant>,
     /// Where its last part begins, until the node has acted on that.
     new_doubt: Option<MachineTime>,
-    /// The newest stamp that any peer but a stranger has echoed. No lease was asked for later.
+    /// The newest stamp that was echoed by a peer which can check a route. No lease was asked for later.
     watched: Instant,
-    /// The same, by a peer on another machine if there is one.
+    /// The same, by one that can check anything.
     checked: Instant,
-    other_machine_heard_at: Instant,
+    /// By then every lease has ended that this machine shares with another.
+    others_leases_end: Instant,
     /// Questions go out until it is checked up to here.
     wanted: Instant,
     question: Option<Question>,
@@ -80,7 +83,6 @@ pub(crate) struct Clock {
 /// The sender of an envelope.
 pub(super) struct Witness {
     pub peer: NodeId,
-    pub is_mate: bool,
     pub is_on_other_machine: bool,
     /// It is outside the pool, in a cluster so large that few calls need a check.
     pub is_of_crowd: bool,
@@ -164,7 +166,24 @@ impl Clock {
 
     /// The same for what rests only on a route, such as a result.
     pub fn check_route(&mut self, time: Instant) -> bool {
-        self.is_sure_of_routes() || self.check(time)
+        self.is_sure_of_routes() || self.check(time) || time <= self.watched
+    }
+
+    /// Whether a peer's clock is like this one: paused together with it, while others go on.
+    fn is_shared(&self, is_on_other_machine: bool) -> bool {
+        !is_on_other_machine
+            && self.others != Others::None
+            && !self.planted.has(Bug::TrustOwnMachine)
+    }
+
+    /// Whether a peer has yet to hear that this machine was paused. It gets no bound, as that would hide the pause.
+    pub(super) fn is_unaware(&self, peer: &Peer) -> bool {
+        self.is_shared(peer.is_on_other_machine)
+            && peer.session.as_ref().is_some_and(|it| it.echoed < self.doubted.end)
+    }
+
+    fn checks_routes(&self, is_on_other_machine: bool) -> bool {
+        !self.is_shared(is_on_other_machine) || self.others == Others::Minority
     }
 
     /// Whether a lease that was `asked` for then can follow the last one without an unseen gap.
@@ -248,11 +267,15 @@ impl Clock {
     /// Takes a peer's envelope, once any leap is made. Returns whether the clock is now checked further.
     pub(super) fn hear(
         &mut self,
-        Witness { peer, is_mate, is_on_other_machine, is_of_crowd }: Witness,
+        Witness { peer, is_on_other_machine, is_of_crowd }: Witness,
         watch: &mut Watch,
         echo: Option<(Instant, ClockBound)>,
         now: Instant,
     ) -> bool {
+        // It may have learned of a pause that it cannot show this node, so it is a stranger now.
+        if echo.is_none() && self.is_shared(is_on_other_machine) {
+            (watch.echoed, watch.followed_from) = (None, None);
+        }
         if watch.echoed.is_none_or(|echoed| now - echoed > LEASE) {
             if self.knows(watch) {
                 watch.followed_from = watch.echoed;
@@ -270,6 +293,12 @@ impl Clock {
         if bound.stamp >= self.leapt_to {
             watch.lag = (now - bound.reached()).min(TICK);
         }
+        if is_on_other_machine && is_news {
+            self.others_leases_end = now + max_elapsed(LEASE);
+        }
+        if !self.checks_routes(is_on_other_machine) {
+            return false;
+        }
         let has_no_lease = self.watched == Instant(0) || now - self.watched >= LEASE;
         match self.knows(watch) {
             true => {}
@@ -278,11 +307,7 @@ impl Clock {
         }
         let before = (self.watched, self.checked);
         self.watched = self.watched.max(echoed);
-        // Only pool mates are sure to be asked, so no check waits for any other peer's machine.
-        if is_mate && is_on_other_machine && is_news {
-            self.other_machine_heard_at = now;
-        }
-        if is_on_other_machine || now - self.other_machine_heard_at >= MACHINES_SILENT_AFTER {
+        if !self.is_shared(is_on_other_machine) || now >= self.others_leases_end {
             self.checked = self.checked.max(echoed);
             // A neighbour's answer is no free check.
             let is_asked = self.question.as_ref().is_some_and(|it| it.asked.contains(&peer));
@@ -308,6 +333,19 @@ impl Peers {
     pub fn judge_if_alone(&mut self, map: &ClusterMap, absent: &BTreeSet<NodeId>) {
         let mut replicas = map.shards.iter().flat_map(|shard| &shard.replicas);
         self.clock.is_alone = replicas.all(|it| *it == self.node || absent.contains(it));
+        self.clock.others = Others::of(self.node, map, absent);
+    }
+
+    /// Whether any other node that it is in touch with shares its clock.
+    pub fn shares_machine(&self) -> bool {
+        self.in_touch.iter().any(|it| self.clock.is_shared(self.peers[it].is_on_other_machine))
+    }
+
+    /// Whether the node's clock is no second one, so that what it judges needs a check of this one.
+    pub fn shares_clock(&self, node: NodeId) -> bool {
+        let is_shared = |peer: &Peer| self.clock.is_shared(peer.is_on_other_machine);
+        let is_heeded = !self.clock.planted.has(Bug::ForwardWithinMachine);
+        node == self.node || (is_heeded && self.peers.get(&node).is_some_and(is_shared))
     }
 
     /// Moves the clock past any pause that `envelope` shows. Returns by how much.
@@ -358,6 +396,7 @@ impl Peers {
                 self.is_responsive(*it, now)
                     && self.is_present(*it, now)
                     && self.stranger_since(*it).is_none()
+                    && self.clock.checks_routes(self.peers[it].is_on_other_machine)
             })
     }
 
@@ -393,7 +432,8 @@ impl Peers {
         }
     }
 
-    /// Pool mates and the neighbours in this zone are asked in turn, the nearest first. Only a node that hears none asks others.
+    /// Pool mates and the neighbours in this zone are asked in turn, the nearest first. Only a node that hears none
+    /// on another machine asks others.
     fn next_witness(&self, asked: &[NodeId], now: Instant) -> Option<NodeId> {
         let present = self.in_touch.iter().copied().filter(|node| self.is_present(*node, now));
         present.min_by_key(|node| {
@@ -408,8 +448,9 @@ impl Peers {
                 peer.session.as_ref().filter(|_| peer.shares_group).map(|it| &it.peer_status);
             let delay = status.unwrap_or(&self.peer_status).call_delay;
             let steps = (lag + delay).div_duration_f64(LAG_NOISE) as u32;
-            let distance = (self.is_sick(*node) || self.detours.has_relay(*node), steps);
-            (!self.is_responsive(*node, now), !is_usual, turn, !peer.is_on_other_machine, distance)
+            let distance = (self.is_sick(*node) || self.has_relay(*node), steps);
+            let is_shared = self.clock.is_shared(peer.is_on_other_machine);
+            (!self.is_responsive(*node, now), is_shared, !is_usual, turn, distance)
         })
     }
 }

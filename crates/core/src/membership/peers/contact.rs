@@ -78,6 +78,10 @@ impl Contact {
         self.needed_until = self.needed_until.max(self.attended_until);
     }
 
+    pub fn is_attended(&self, now: Instant) -> bool {
+        now < self.attended_until
+    }
+
     pub fn need(&mut self, now: Instant) {
         self.needed_until = now + NEEDED_FOR;
     }

@@ -4,17 +4,19 @@
 //! promise rests on a relay. Only the control lane and the log's lane take a detour. Calls choose another holder.
 //!
 //! A node whose peer does not answer *seeks* it: it sends copies through one relay after another. The peer answers the
-//! way that a copy came. Both then keep asking over the link itself, and return to that once it answers steadily.
+//! way that a copy came. Both then keep testing the [link](super::link) itself, and return to it once it is mended.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use torpor_model::Instant;
 use torpor_state::map::{ClusterMap, NodeId};
+use torpor_state::planted::{Bug, Planted};
 
 use super::contact::HAIL_WAIT;
+use super::link::{Link, LinkChange};
 use super::{IN_TOUCH_FOR, Peers};
-use crate::config::{LEASE, TICK};
+use crate::config::TICK;
 use crate::event::Effect;
 use crate::wire::{self, Envelope, Lane, MembershipMessage, Message, Relayed};
 
@@ -25,8 +27,6 @@ const EAGER_SEEKS: usize = 8;
 const SEEK_GAP: Duration = Duration::from_millis(500);
 /// A node that misses many peers is itself cut off or behind, and more envelopes would only add to that.
 const SEEKS_PER_TICK_MAX: usize = 2;
-/// The link is mended once it has answered in so many ticks in a row.
-const MENDED_TICKS: u8 = 3;
 
 /// At most one for each member.
 #[derive(Default)]
@@ -41,63 +41,61 @@ struct Detour {
     seeks: usize,
     /// It gets a copy of the next envelope on the control lane.
     candidate: Option<NodeId>,
-    /// When the link last answered, or else when the detour began.
-    answered_at: Instant,
-    answered_ticks: u8,
-    has_answered_in_tick: bool,
-    /// The calls on the link have been given up.
-    is_given_up: bool,
-}
-
-impl Detours {
-    pub fn has_relay(&self, peer: NodeId) -> bool {
-        self.0.get(&peer).is_some_and(|it| it.relay.is_some())
-    }
-
-    /// Whether the link to the peer cannot take a call.
-    pub fn bars_calls(&self, peer: NodeId) -> bool {
-        let is_mute = |it: &Detour| it.answered_ticks == 0 && !it.has_answered_in_tick;
-        self.0.get(&peer).is_some_and(|it| it.relay.is_some() && is_mute(it))
-    }
 }
 
 impl Peers {
-    /// The peers whose links have been broken for longer than a hiccup.
-    pub fn unreached(&self) -> Vec<NodeId> {
-        let broken = self.detours.0.iter().filter(|(_, it)| it.relay.is_some() && it.is_given_up);
-        broken.map(|(peer, _)| *peer).collect()
+    /// Whether the control lane and the log's lane go round the link to the peer.
+    pub fn has_relay(&self, peer: NodeId) -> bool {
+        self.detours.0.get(&peer).is_some_and(|it| it.relay.is_some())
+    }
+
+    /// The peers that are heard although their links are faulty.
+    pub fn unreached(&self, now: Instant) -> Vec<NodeId> {
+        let is_unreached =
+            |it: &NodeId| self.peers[it].link.is_faulty() && self.is_present(*it, now);
+        self.in_touch.iter().copied().filter(is_unreached).collect()
     }
 
     /// The peer has answered over the link itself.
     pub fn link_answered(&mut self, peer: NodeId, now: Instant) {
-        if let Some(detour) = self.detours.0.get_mut(&peer) {
-            (detour.answered_at, detour.has_answered_in_tick) = (now, true);
-        }
+        self.peers.entry(peer).and_modify(|peer| peer.link.answer(now));
     }
 
-    /// Returns the peers whose links count as broken from now on. As they stay present, nothing else would end
-    /// the calls that wait on those.
-    pub fn tick_detours(&mut self, map: &ClusterMap, now: Instant) -> Vec<NodeId> {
-        let (mut detours, mut broken) = (std::mem::take(&mut self.detours.0), Vec::new());
+    /// Tests the links that are in doubt, and seeks the peers that do not answer.
+    pub fn tick_links(
+        &mut self,
+        map: &ClusterMap,
+        planted: Planted,
+        now: Instant,
+    ) -> Vec<(NodeId, LinkChange)> {
+        let mut detours = std::mem::take(&mut self.detours.0);
         detours.retain(|peer, detour| {
-            let has_answered = std::mem::take(&mut detour.has_answered_in_tick);
-            detour.answered_ticks = if has_answered { detour.answered_ticks + 1 } else { 0 };
             detour.candidate = None;
             detour.relay.take_if(|relay| !self.is_responsive(*relay, now));
-            if detour.relay.is_some() {
-                self.send(*peer, MembershipMessage::CheckClock);
-                if now - detour.answered_at >= LEASE && !detour.is_given_up {
-                    detour.is_given_up = true;
-                    broken.push(*peer);
-                }
-            }
-            self.peers.contains_key(peer)
-                && detour.answered_ticks < MENDED_TICKS
-                && now - detour.used_at < IN_TOUCH_FOR
+            self.peers.contains_key(peer) && now - detour.used_at < IN_TOUCH_FOR
         });
+        let mut changes = Vec::new();
+        for &node in &self.in_touch {
+            let peer = self.peers.get_mut(&node).expect("it is in touch");
+            // Any other peer is hailed when it is late, which takes the same connection as its calls.
+            if !peer.shares_group && !detours.contains_key(&node) {
+                peer.link = Link::default();
+                continue;
+            }
+            let Some(session) = &peer.session else { continue };
+            let change = peer.link.tick(session.echoed, planted, now);
+            if change == Some(LinkChange::Mended) {
+                detours.remove(&node);
+            }
+            changes.extend(change.map(|change| (node, change)));
+            let has_calls = peer.contact.is_attended(now) && !planted.has(Bug::UntestedLink);
+            if peer.link.asks(has_calls, now) {
+                peer.queue(node, MembershipMessage::CheckClock.into(), &mut self.unsent);
+            }
+        }
         self.detours.0 = detours;
         self.seek(map, now);
-        broken
+        changes
     }
 
     fn seek(&mut self, map: &ClusterMap, now: Instant) {
@@ -135,7 +133,7 @@ impl Peers {
         let is_fit = |node: &NodeId| {
             ![peer, self.node].contains(node)
                 && self.is_responsive(*node, now)
-                && !self.detours.has_relay(*node)
+                && !self.has_relay(*node)
                 && !self.is_sick(*node)
         };
         let theirs: Vec<_> = map.mates_of(peer).into_iter().filter(is_fit).collect();
@@ -175,7 +173,7 @@ impl Peers {
 
     /// This node is the relay.
     pub fn pass_on(&mut self, from: NodeId, to: NodeId, relayed: Relayed, now: Instant) {
-        if !self.detours.has_relay(to) && (!relayed.seeks || self.is_responsive(to, now)) {
+        if !self.has_relay(to) && (!relayed.seeks || self.is_responsive(to, now)) {
             self.send(to, MembershipMessage::RelayedFrom(from, relayed));
         }
     }
@@ -199,7 +197,8 @@ impl Peers {
         detour.used_at = now;
         let is_answer = detour.sought_at.take().is_some_and(|at| now - at < SEEK_GAP + TICK);
         if (seeks || is_answer) && detour.relay.replace(relay).is_none() {
-            (detour.answered_at, detour.seeks) = (now, 0);
+            detour.seeks = 0;
+            self.peers.entry(from).and_modify(|peer| peer.link.doubt());
             self.send(from, MembershipMessage::CheckClock);
         }
         Some(envelope)

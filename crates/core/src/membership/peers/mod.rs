@@ -16,6 +16,8 @@ mod contact;
 mod detours;
 mod free_checks;
 mod leaps;
+mod link;
+mod machine;
 mod neighbours;
 mod pacing;
 mod questions;
@@ -39,6 +41,9 @@ pub(crate) use self::clock::Clock;
 use self::clock::Witness;
 use self::contact::{Contact, HAIL_WAIT, NEEDED_FOR};
 use self::detours::Detours;
+use self::link::Link;
+pub(crate) use self::link::LinkChange;
+use self::machine::are_on_one_machine;
 use self::neighbours::neighbours;
 use self::pacing::Repeats;
 use self::reports::Reports;
@@ -48,7 +53,7 @@ use crate::config::{Config, LEASE, TICK};
 use crate::event::Effect;
 use crate::wire::{
     CallMessage, ENVELOPE_BYTES_FULL, Envelope, Lane, Load, MembershipMessage, Message, PeerStatus,
-    Stamp,
+    SMALL_BODY_BYTES_MAX, Stamp,
 };
 
 /// Ticks between the beats of neighbours. Several fit in a lease.
@@ -114,6 +119,9 @@ struct Peer {
     is_listed: bool,
     has_unsent: bool,
     contact: Contact,
+    link: Link,
+    /// When it was last sent a large envelope on the log's lane.
+    bulk_at: Option<Instant>,
     /// When an envelope last passed, either way.
     touched_at: Instant,
     /// The newest stamp from this node, whatever its incarnation.
@@ -182,8 +190,7 @@ impl Peers {
         for member in map.members.iter().filter(|member| member.id != self.node) {
             let (id, peer) = (member.id, self.peers.entry(member.id).or_default());
             peer.is_in_other_zone = own.is_none_or(|own| own.zone != member.zone);
-            peer.is_on_other_machine =
-                peer.is_in_other_zone || own.is_none_or(|own| own.machine() != member.machine());
+            peer.is_on_other_machine = own.is_none_or(|own| !are_on_one_machine(own, member));
             let shared = std::mem::replace(&mut peer.shares_group, sharing.contains(&id));
             peer.is_neighbour = neighbours.contains(&id);
             if peer.shares_group || peer.is_neighbour {
@@ -232,6 +239,9 @@ impl Peers {
             peer.announce(from, &mut self.unsent);
         }
         peer.touch(from, &mut self.in_touch, now);
+        if envelope.lane == Lane::Calls {
+            peer.link.quiet_since = now;
+        }
         if !known {
             let adopted_at = peer.session.as_ref().map(|session| session.adopted_at);
             if echoed <= adopted_at {
@@ -252,9 +262,9 @@ impl Peers {
         let is_witness = (peer.shares_group || peer.is_neighbour) && session.is_present(now);
         session.hear(sent.at, echoed, now);
         let echo = echoed.zip(envelope.bound).filter(|_| to == Some(self.incarnation));
-        let Peer { shares_group: is_mate, is_on_other_machine, .. } = *peer;
-        let witness =
-            Witness { peer: from, is_mate, is_on_other_machine, is_of_crowd: is_crowd && !is_mate };
+        let (is_on_other_machine, is_of_crowd) =
+            (peer.is_on_other_machine, is_crowd && !peer.shares_group);
+        let witness = Witness { peer: from, is_on_other_machine, is_of_crowd };
         received.checked = self.clock.hear(witness, &mut session.watch, echo, now);
         if to == Some(self.incarnation) {
             self.behind.hear(&envelope, now);
@@ -267,8 +277,7 @@ impl Peers {
     }
 
     pub fn link_broke(&mut self, node: NodeId, now: Instant) {
-        let uses_link = !self.detours.has_relay(node);
-        let Some(peer) = self.peers.get_mut(&node).filter(|_| uses_link) else { return };
+        let Some(peer) = self.peers.get_mut(&node) else { return };
         peer.contact.is_hail_lost = true;
         if let Some(session) = &mut peer.session {
             (session.broke_at, peer.told) = (Some(now), 0);
@@ -479,7 +488,8 @@ impl Peers {
                 let mut queued = std::mem::take(&mut peer.outbox[lane as usize]).into_iter();
                 while queued.len() > 0 {
                     let about_sender = (sent, self.recovery_epoch, load);
-                    let envelope = peer.seal(about_sender, lane, &mut queued);
+                    let mut envelope = peer.seal(about_sender, lane, &mut queued);
+                    envelope.bound.take_if(|_| self.clock.is_unaware(peer));
                     effects.push(Effect::Send { to, lane, envelope });
                 }
             }
@@ -560,9 +570,14 @@ impl Peer {
             bytes += torpor_state::size_of(&message);
             messages.push(message);
         }
+        if lane == Lane::Log && bytes > SMALL_BODY_BYTES_MAX {
+            self.bulk_at = Some(sent.at);
+        }
         self.sequences[lane as usize] += 1;
         let to = self.session.as_ref().map(|session| session.incarnation);
-        let (sequence, hails) = (self.sequences[lane as usize], std::mem::take(&mut self.hails));
+        // A driver ends the connection of a hail that gets no answer, and dials anew.
+        let hails = std::mem::take(&mut self.hails) || (lane == Lane::Calls && self.link.is_down());
+        let sequence = self.sequences[lane as usize];
         let (echo, bound) = (self.to_echo, self.session.as_ref().map(|it| it.bound(sent.at)));
         Envelope { sent, recovery_epoch, echo, to, bound, lane, sequence, hails, load, messages }
     }

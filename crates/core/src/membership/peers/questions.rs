@@ -18,6 +18,8 @@ use crate::wire::{Load, PeerStatus, Stamp};
 const LOAD_LASTS: Duration = Duration::from_millis(500);
 /// The share that it asks to be spared then fades over this time, as it may be heard only once a second.
 const SHARE_FADES: Duration = Duration::from_secs(2);
+/// The time to send a large envelope on a narrow uplink, and for a mate's report to come back.
+const BULK_SHOWS_FOR: Duration = Duration::from_secs(1);
 
 impl Peers {
     pub(super) fn session(&self, node: NodeId) -> Option<&Session> {
@@ -149,6 +151,24 @@ impl Peers {
         Some(Duration::from_millis(late.map_or(0, |(_, ms)| (*ms).into())))
     }
 
+    /// The same at the median of its pool mates.
+    pub fn own_lateness(&self, now: Instant) -> Duration {
+        let mates = self.reports.wards.iter().filter(|(mate, _)| self.is_present(*mate, now));
+        let mut late: Vec<_> = mates.filter_map(|(mate, _)| self.lateness_at(*mate)).collect();
+        late.sort_unstable();
+        late.get(late.len() / 2).copied().unwrap_or_default()
+    }
+
+    /// Whether its mates' reports may be of envelopes that waited behind its own large entries or snapshots.
+    pub fn sends_bulk(&self, now: Instant) -> bool {
+        self.reports.wards.iter().any(|(mate, _)| {
+            self.peers
+                .get(mate)
+                .and_then(|it| it.bulk_at)
+                .is_some_and(|at| now - at < BULK_SHOWS_FOR)
+        })
+    }
+
     /// For [`PeerStatus::heard`]. It passes on no hearsay, so word of a dead member dies out.
     pub fn heard_inactive(&self, now: Instant) -> Vec<(NodeId, Option<Membership>)> {
         let heard = |node: &NodeId| Some((*node, self.peer_status(*node, now)?.carried_out));
@@ -190,7 +210,8 @@ impl Peers {
             let spare_percent = load.spare_percent.saturating_sub(faded);
             Load { free_cells: u16::MAX.into(), spare_percent, ..*load }
         };
-        let is_reached = self.is_responsive(node, now) && !self.detours.bars_calls(node);
+        let is_reached = self.is_responsive(node, now)
+            && self.peers.get(&node).is_none_or(|it| it.link.takes_calls());
         (self.hint(node)?.serves.contains(&group) && is_reached)
             .then(|| self.session(node).map_or(self.load, load))
     }

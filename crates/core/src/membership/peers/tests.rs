@@ -3,13 +3,18 @@ use std::sync::Arc;
 use torpor_state::map::map_of;
 
 use super::*;
+use crate::wire::ClockBound;
 
 /// Envelopes take no time.
 struct Crowd(Vec<Peers>, Instant);
 
 impl Crowd {
     fn of(count: u16) -> Crowd {
-        let map = Arc::new(map_of(count));
+        Crowd::in_map(map_of(count))
+    }
+
+    fn in_map(map: ClusterMap) -> Crowd {
+        let map = Arc::new(map);
         let peers = map.members.iter().map(|it| Peers::new(&Config::of(it.id, map.clone())));
         Crowd(peers.collect(), Instant(0))
     }
@@ -134,10 +139,13 @@ fn an_open_call_keeps_a_quiet_pair_alive_and_ends_a_lease_after_its_holder_froze
 }
 
 impl Crowd {
-    /// Three nodes, of which only the last is on another machine than the first.
-    fn on_two_machines() -> Crowd {
-        let mut crowd = Crowd::of(3);
-        crowd.0[0].peers.get_mut(&NodeId(2)).unwrap().is_on_other_machine = false;
+    /// Only the first two nodes do.
+    fn sharing_a_machine(count: u16) -> Crowd {
+        let mut map = map_of(count);
+        for member in &mut map.members[..2] {
+            (member.zone, member.peer) = ("z0".into(), format!("host:{}", member.id.0));
+        }
+        let mut crowd = Crowd::in_map(map);
         (0..10).for_each(|_| _ = crowd.tick(None));
         crowd
     }
@@ -156,25 +164,49 @@ impl Crowd {
         }
     }
 
-    /// A tick passes in which node 1 hears both others, and only node 2 hears it.
-    fn is_checked_on_its_machine(&mut self) -> bool {
+    /// For a route and for an effect, after a tick in which only nodes 1 and 2 hear each other.
+    fn is_checked_on_its_machine(&mut self) -> (bool, bool) {
         self.1 = self.1 + TICK;
-        [(3, 1), (1, 2), (2, 1)].into_iter().for_each(|(from, hearer)| self.beat(from, hearer));
-        self.0[0].clock.check(self.1)
+        [(1, 2), (2, 1)].into_iter().for_each(|(from, hearer)| self.beat(from, hearer));
+        (self.0[0].clock.check_route(self.1), self.0[0].clock.check(self.1))
     }
 }
 
 #[test]
-fn a_clock_is_checked_on_its_machine_once_the_others_stop_echoing() {
-    let mut crowd = Crowd::on_two_machines();
-    let checks = [(); 4].map(|()| crowd.is_checked_on_its_machine());
-    assert_eq!(checks, [false, false, true, true]);
+fn no_silence_lets_its_own_machine_check_a_clock_while_the_others_have_a_quorum() {
+    let mut crowd = Crowd::sharing_a_machine(5);
+    assert_eq!([(); 100].map(|()| crowd.is_checked_on_its_machine()), [(false, false); 100]);
+    assert!(crowd.0[0].shares_clock(NodeId(2)) && !crowd.0[0].has_witness(crowd.1));
 }
 
 #[test]
-fn no_check_waits_for_a_machine_that_has_no_pool_mate() {
-    let mut crowd = Crowd::on_two_machines();
-    crowd.0[0].peers.get_mut(&NodeId(3)).unwrap().shares_group = false;
-    (0..10).for_each(|_| _ = crowd.tick(None));
-    assert!(crowd.is_checked_on_its_machine());
+fn a_machine_with_a_quorum_checks_its_routes_at_once_and_its_effects_after_a_lease() {
+    let mut crowd = Crowd::sharing_a_machine(3);
+    let checks = [(); 22].map(|()| crowd.is_checked_on_its_machine());
+    assert_eq!((&checks[..20], checks[21]), (&[(true, false); 20][..], (true, true)));
+}
+
+#[test]
+fn the_only_machine_checks_itself() {
+    let mut crowd = Crowd::sharing_a_machine(2);
+    assert_eq!(crowd.is_checked_on_its_machine(), (true, true));
+    assert!(!crowd.0[0].shares_clock(NodeId(2)));
+}
+
+#[test]
+fn a_peer_that_has_leapt_on_this_machine_is_told_no_lease_until_another_checks_the_clock() {
+    let mut crowd = Crowd::sharing_a_machine(5);
+    let is_told = |it: &Crowd| it.0[0].translate(NodeId(2), it.1 + LEASE, it.1) > Instant(0);
+    crowd.is_checked_on_its_machine();
+    assert!(is_told(&crowd));
+    let (stamp, mut effects) = (crowd.1 + TICK, Vec::new());
+    crowd.0[2].heartbeat(crowd.1);
+    crowd.0[2].flush(crowd.1, &mut effects);
+    let Effect::Send { mut envelope, .. } = effects.swap_remove(1) else { unreachable!() };
+    envelope.bound = Some(ClockBound { stamp, age: Duration::ZERO });
+    assert!(crowd.0[1].leap(NodeId(3), &envelope, crowd.1).is_some());
+    crowd.is_checked_on_its_machine();
+    assert!(!is_told(&crowd));
+    (0..4).for_each(|_| _ = crowd.tick(None));
+    assert!(is_told(&crowd));
 }

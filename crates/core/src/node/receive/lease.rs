@@ -5,6 +5,7 @@ use torpor_model::tenant::Ownership;
 use torpor_state::map::{GroupId, NodeId};
 use torpor_state::planted::Bug;
 
+use crate::config::{LEASE, TICK};
 use crate::node::Node;
 use crate::shard::lease::{SubleaseEpoch, receive_sublease};
 use crate::wire::{LeaderMessage, LeaseMessage, SubleaseMessage};
@@ -37,6 +38,19 @@ impl Node {
         self.leases.sublessor.let_linger(holder, shard, io);
     }
 
+    /// Takes the renewals that the clock is now checked for, and forgets those that have run out.
+    pub(in crate::node) fn retry_renewals(&mut self) {
+        for (asked, from, message) in std::mem::take(&mut self.early_renewals) {
+            if self.io.now - asked < LEASE && self.io.peers.incarnation(from).is_some() {
+                // The beats of pool mates usually do, unless all of those are on this machine.
+                if self.io.now - asked > TICK {
+                    self.io.peers.clock.check(asked);
+                }
+                self.receive(from, message.into());
+            }
+        }
+    }
+
     pub(super) fn receive_lease(&mut self, from: NodeId, message: LeaseMessage) {
         let io = &mut self.io;
         let incarnation = io.peers.incarnation(from).expect("it was just heard");
@@ -57,7 +71,7 @@ impl Node {
                 }
             }
             LeaseMessage::AskExtension { shard, asked } => {
-                if self.leases.lacks_renewals(shard, io.now)
+                if self.leases.lacks_renewals(shard, io)
                     && !io.gossip.known().is_sealed(shard)
                     && self
                         .groups
@@ -83,12 +97,18 @@ impl Node {
             {
                 self.leases.interim.extending.agreed(from, shard, asked)
             }
-            // A renewal must not hide a gap in its lease. Each is asked for again on the next tick.
+            // A renewal must not hide a gap in its lease. Each is asked for again on the next tick, but those
+            // from within a shared machine would always come before a second clock's echo.
             LeaseMessage::Grant { asked, .. }
             | LeaseMessage::ClaimsRenewed { asked, .. }
             | LeaseMessage::GoOn { asked, .. }
             | LeaseMessage::Extension { asked, .. }
-                if !io.peers.clock.may_renew(asked) => {}
+                if !io.peers.clock.may_renew(asked) =>
+            {
+                if io.peers.shares_machine() && io.peers.shares_clock(from) {
+                    self.early_renewals.push((asked, from, message));
+                }
+            }
             LeaseMessage::Sublease(
                 _,
                 _,

@@ -5,6 +5,8 @@ use std::collections::BTreeSet;
 use torpor_state::map::NodeId;
 use torpor_state::planted::Bug;
 
+use crate::config::Config;
+use crate::membership::peers::LinkChange;
 use crate::node::Node;
 use crate::telemetry::note::Note;
 use crate::wire::MembershipMessage;
@@ -18,20 +20,38 @@ impl Node {
         }
     }
 
+    /// A driver says so of each envelope that it drops. On a detour, those are only calls and the link's tests.
     pub(in crate::node) fn link_broke(&mut self, peer: NodeId) {
-        self.channels.subscribers.link_broke(peer);
-        self.io.peers.link_broke(peer, self.io.now);
+        let is_relayed = self.io.peers.has_relay(peer);
+        if !is_relayed || self.io.planted(Bug::DropsEndSessions) {
+            self.channels.subscribers.link_broke(peer);
+        }
+        if !is_relayed {
+            self.io.peers.link_broke(peer, self.io.now);
+        }
+        self.give_up_calls(peer);
+    }
+
+    fn give_up_calls(&mut self, peer: NodeId) {
         self.entry.recall_from(peer, &mut self.io);
         self.end_calls_with(peer);
     }
 
-    pub(in crate::node) fn tick_detours(&mut self) {
+    pub(in crate::node) fn tick_links(&mut self) {
         if self.io.planted(Bug::NoDetour) {
             return;
         }
-        for peer in self.io.peers.tick_detours(&self.io.config.map, self.io.now) {
-            self.io.note(Note::LinkDetoured, None);
-            self.link_broke(peer);
+        let Config { map, planted, .. } = &self.io.config;
+        for (peer, change) in self.io.peers.tick_links(map, *planted, self.io.now) {
+            match change {
+                LinkChange::Unsteady => self.io.note(Note::LinkDetoured, None),
+                // The peer stays present, so nothing else would end the calls that wait on the link.
+                LinkChange::Down => {
+                    self.io.note(Note::LinkDetoured, None);
+                    self.give_up_calls(peer);
+                }
+                LinkChange::Mended => {}
+            }
         }
     }
 

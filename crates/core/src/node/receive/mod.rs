@@ -45,6 +45,7 @@ impl Node {
         }
         if received.checked {
             self.is_checked_further = true;
+            self.retry_renewals();
             self.retry_waiters(|it| !matches!(it, Waiter::HostCall(_)));
         }
         self.io.compare_maps(from);

@@ -1,8 +1,10 @@
 //! A voter's part in [extending](crate::shard::lease) leases and claims while no leader renews them.
 //!
 //! A holder needs a quorum's word for that, and so does a leader for its round of heartbeats. So each voter says in
-//! its answers to those for how long no extension of its own has run. A round that began after all of them is *clear*.
+//! its answers to those for how long no extension of its own has run. A round is *clear* if it began after those
+//! of all who have answered it.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use raft::GetEntriesContext;
@@ -18,14 +20,14 @@ const QUIET_MAX: Duration = Duration::from_secs(16);
 
 pub(super) struct Extensions {
     own_end: Instant,
-    /// No earlier than the end of any that a follower had given when it last answered.
-    followers_end: Instant,
+    /// For each follower, the last round that it has answered, and no earlier than the end of any that it had given.
+    followers: BTreeMap<u64, (u64, Instant)>,
 }
 
 impl Extensions {
     /// The last incarnation may have given one just now.
     pub fn new(now: Instant) -> Extensions {
-        Extensions { own_end: now + max_elapsed(LEASE), followers_end: Instant(0) }
+        Extensions { own_end: now + max_elapsed(LEASE), followers: BTreeMap::new() }
     }
 
     /// Raft leaves this field of a heartbeat's answer unused.
@@ -35,7 +37,9 @@ impl Extensions {
 
     pub fn hear(&mut self, answer: &Message, now: Instant) {
         let quiet = min_elapsed(Duration::from_millis(answer.reject_hint));
-        self.followers_end = self.followers_end.max(now - quiet);
+        let answered = answer.context[..].try_into().map_or(0, u64::from_be_bytes);
+        let (round, end) = self.followers.entry(answer.from).or_default();
+        (*round, *end) = (answered.max(*round), (now - quiet).max(*end));
     }
 }
 
@@ -57,13 +61,14 @@ impl Replica {
         self.closed || self.released || !has_none
     }
 
-    /// A round that began then or later, and has just been confirmed, is clear.
-    pub fn extensions_end(&self) -> Instant {
-        self.extensions.own_end.max(self.extensions.followers_end)
+    /// A quorum has just `confirmed` a round. That or an earlier one is clear if it began then or later.
+    pub fn extensions_end(&self, confirmed: u64) -> Instant {
+        let answered = self.extensions.followers.values().filter(|(round, _)| *round >= confirmed);
+        answered.map(|(_, end)| *end).fold(self.extensions.own_end, Instant::max)
     }
 
     pub fn postpone_extensions(&mut self, by: Duration) {
-        let Extensions { own_end, followers_end } = &mut self.extensions;
-        (*own_end, *followers_end) = (*own_end + by, *followers_end + by);
+        let Extensions { own_end, followers } = &mut self.extensions;
+        followers.values_mut().map(|(_, end)| end).chain([own_end]).for_each(|it| *it = *it + by);
     }
 }

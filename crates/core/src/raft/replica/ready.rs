@@ -133,8 +133,10 @@ impl Replica {
         self.durable_term = write.term.unwrap_or(self.durable_term);
         self.voted_at = write.term.map_or(self.voted_at, |_| io.now);
         self.release(write.held, io);
+        let term = self.term();
         if write.staged
-            && let Some(offer) = self.pull.as_mut().and_then(|pull| pull.written(written.space, io))
+            && let Some(offer) =
+                self.pull.as_mut().and_then(|pull| pull.written(written.space, term, io))
         {
             self.step_raft(offer);
         }

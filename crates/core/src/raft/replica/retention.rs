@@ -86,7 +86,6 @@ impl Replica {
         if heartbeat.term >= self.term() {
             self.held_by_live = heartbeat.reject_hint;
         }
-        self.pull.iter_mut().for_each(|pull| pull.hear(heartbeat));
     }
 
     /// A follower that has installed its snapshot keeps the longer log until it has nearly caught up.
@@ -122,6 +121,10 @@ impl Replica {
         let index = changes.position.index;
         // Another pass would find the same state.
         let has_moved_on = self.applied.index > index;
-        changes.next.is_none() && has_moved_on && !self.raft.store().leads_on(index, safe)
+        // Another leader has kept its log only since its own offer.
+        let is_kept = self.leads() || changes.position.term >= self.applied.term;
+        changes.next.is_none()
+            && has_moved_on
+            && !(is_kept && self.raft.store().leads_on(index, safe))
     }
 }

@@ -1,14 +1,21 @@
-//! The leader's side of snapshots.
+//! The side of a snapshot's source, and of its leader.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use torpor_state::disk::{Changes, Read};
+use torpor_state::disk::{Changes, LogPosition, Read};
 use torpor_state::map::{GroupId, NodeId};
 use torpor_state::size_of;
 
 use super::{PieceRequest, SILENT_TICKS_MAX, SnapshotMessage};
 use crate::event::Effect;
 use crate::io::{Io, Reader};
+
+/// Heartbeats wait behind a piece in the machine's uplink. While they are so late, pieces are halved in each tick.
+const LATENESS_MAX: Duration = Duration::from_millis(20);
+const HALVINGS_MAX: u32 = 3;
+/// One halving is undone after so many ticks without that.
+const TIMELY_TICKS: u32 = 4;
 
 /// Each lasts until its follower is silent, or has also worked through the log after its snapshot.
 #[derive(Default)]
@@ -24,6 +31,10 @@ struct Offer {
     /// Since this pass began: what was proposed, and what the follower was sent. The latter is zero after its last piece.
     proposed_bytes: usize,
     sent_bytes: usize,
+    /// The state of this pass, if another node is the source.
+    elsewhere: Option<LogPosition>,
+    /// Until its pieces have their full size again.
+    shrunk_ticks: u32,
 }
 
 impl Offers {
@@ -61,6 +72,8 @@ impl Offers {
             is_sent: false,
             proposed_bytes: 0,
             sent_bytes: 0,
+            elsewhere: None,
+            shrunk_ticks: 0,
         };
         let offer = self.0.entry(follower).or_insert(new);
         offer.silent_ticks = 0;
@@ -75,6 +88,15 @@ impl Offers {
     pub fn prolong(&mut self, follower: NodeId, matched: u64) {
         let offer = self.hear(follower, matched);
         offer.covered = offer.covered.max(matched);
+    }
+
+    /// The follower has so many `bytes` of the state at `position` from an earlier leader.
+    pub fn follow(&mut self, follower: NodeId, position: LogPosition, bytes: u64) {
+        let Some(offer) = self.0.get_mut(&follower) else { return };
+        if offer.elsewhere.replace(position) != Some(position) {
+            (offer.covered, offer.proposed_bytes) = (offer.covered.max(position.index), 0);
+        }
+        (offer.sent_bytes, offer.silent_ticks) = (bytes as usize, 0);
     }
 
     /// A new incarnation numbers its requests anew.
@@ -97,7 +119,8 @@ impl Offers {
             if after.is_none() {
                 (offer.covered, offer.proposed_bytes, offer.sent_bytes) = (applied, 0, 0);
             }
-            let bytes_max = io.config.bounds.chunk_bytes;
+            let halvings = offer.shrunk_ticks.div_ceil(TIMELY_TICKS);
+            let bytes_max = io.config.bounds.chunk_bytes >> halvings;
             let read = Read::Changes { group, reader, since, after, bytes_max };
             io.read(read, Reader::Snapshot { group, reader, request });
         } else if number == offer.number && offer.is_sent {
@@ -136,6 +159,10 @@ impl Offers {
     /// Releases the followers that are done or gone, and returns them.
     pub fn tick(&mut self, group: GroupId, io: &mut Io) -> Vec<NodeId> {
         let ended = self.0.extract_if(.., |_, offer| {
+            offer.shrunk_ticks = match io.peers.own_lateness(io.now) > LATENESS_MAX {
+                true => (offer.shrunk_ticks + TIMELY_TICKS).min(HALVINGS_MAX * TIMELY_TICKS),
+                false => offer.shrunk_ticks.saturating_sub(1),
+            };
             offer.silent_ticks += 1;
             offer.silent_ticks > SILENT_TICKS_MAX
         });

@@ -1,7 +1,7 @@
 //! A leader takes a lease or a claim for ended only as of a *clear* round of heartbeats.
 //!
 //! While no leader renews them, a quorum extends them. Its own clock cannot tell a leader whether that has
-//! happened, so it judges by the start of the last round in which no voter knew of an extension.
+//! happened, so it judges by the start of the last round that a quorum answered with no word of an extension.
 
 use std::collections::BTreeMap;
 

@@ -472,7 +472,7 @@ impl Leader {
             match io.planted(Bug::NoLeadershipCheck) {
                 false if is_for_leases => replica.confirm_leadership(round),
                 false => replica.confirm_leadership_quietly(round, io.now),
-                true => self.confirmed(round, replica.extensions_end(), io),
+                true => self.confirmed(round, replica.extensions_end(round), io),
             }
         }
         self.acknowledge(io);

@@ -46,10 +46,13 @@ impl Leader {
         io: &mut Io,
     ) {
         let Lookup { rpc, since } = self.requests.lookups.remove(&requester).expect("it was read");
+        let asker = requester.node;
+        let is_beside = asker != io.config.node && io.peers.shares_clock(asker);
+        let needs_check = is_beside || io.peers.stranger_since(asker).is_some();
         if io.now >= rpc.expires {
             self.requests.forget(requester);
         } else if leases.may_replay(self.group, &found, io)
-            && (io.peers.stranger_since(requester.node).is_none() || io.peers.clock.check(since))
+            && (!needs_check || io.peers.clock.check(since))
         {
             self.found(requester, found, io);
         } else {

@@ -13,7 +13,7 @@ use torpor_state::{GroupTime, ShardResponse};
 
 use super::RENEW_AFTER;
 use super::deletions::Deletions;
-use super::interim::{EXTENSION_MAX, Interim, is_overdue, runs_short};
+use super::interim::{EXTENSION_MAX, Interim, UNRENEWED_AFTER, runs_short};
 use super::subleases::HeldSubleases;
 use super::sublessor::Sublessor;
 use crate::config::{LEASE, max_elapsed};
@@ -59,7 +59,9 @@ struct RouteLease {
     ends: Option<Instant>,
     /// The end of the newest grant, whether it is in use or still waits.
     granted_until: Instant,
-    /// When that grant was asked for, and a time that the group's clock had not passed by then.
+    /// When that arrived.
+    granted_at: Instant,
+    /// When it was asked for, and a time that the group's clock had not passed by then.
     dated: (Instant, GroupTime),
     /// The end of the newest grant that came into use.
     renewed_until: Option<Instant>,
@@ -168,11 +170,13 @@ impl RouteLeases {
         self.interim.ask(io);
     }
 
-    /// Whether this replica's own renewals have lately stopped, so that other holders' may have too.
-    pub fn lacks_renewals(&self, group: GroupId, now: Instant) -> bool {
-        let until =
-            self.leases.get(&group).filter(|it| !it.revoked).and_then(|it| it.renewed_until);
-        until.is_some_and(|until| is_overdue(until, now) && now < until + EXTENSION_MAX)
+    /// Whether this replica's own renewals have lately stopped, so that other holders' may have too. A grant
+    /// shows a leader however old it is when it arrives, as that depends on the distance.
+    pub fn lacks_renewals(&self, group: GroupId, io: &Io) -> bool {
+        let Some(lease) = self.leases.get(&group).filter(|it| !it.revoked) else { return false };
+        let since = if io.planted(Bug::ExtendOldGrants) { lease.dated.0 } else { lease.granted_at };
+        io.now - since >= UNRENEWED_AFTER
+            && lease.renewed_until.is_some_and(|until| io.now < until + EXTENSION_MAX)
     }
 
     pub fn current(&self, group: GroupId, now: Instant) -> Option<LeaseRun> {
@@ -270,7 +274,9 @@ impl RouteLeases {
     ) {
         let Some(lease) = self.leases.get_mut(&group).filter(|it| !it.revoked) else { return };
         let ends = if io.planted(Bug::LeaseFromReceipt) { io.now } else { asked } + LEASE;
-        lease.granted_until = ends.max(lease.granted_until);
+        if ends > lease.granted_until {
+            (lease.granted_until, lease.granted_at) = (ends, io.now);
+        }
         lease.dated = lease.dated.max((asked, time));
         if lease.waiting.len() == WAITING_GRANTS_MAX {
             lease.waiting.pop_front();

@@ -22,8 +22,8 @@ use crate::config::{Config, LEASE};
 use crate::io::Io;
 use crate::wire::LeaseMessage;
 
-/// What has this much left has missed a few renewals. Most handovers are over sooner.
-const LEFT_MAX: Duration = Duration::from_millis(1400);
+/// So long are a few renewals. Most handovers are over sooner.
+pub(super) const UNRENEWED_AFTER: Duration = Duration::from_millis(600);
 /// A shard that has renewed nothing for this long after a lease's end is down, and not slow.
 pub(super) const EXTENSION_MAX: Duration = Duration::from_secs(8);
 
@@ -43,14 +43,9 @@ pub(crate) struct Canvass {
     wanted: BTreeSet<GroupId>,
 }
 
-/// Whether a lease that was last granted until `ends` has missed a few renewals.
-pub(super) fn is_overdue(ends: Instant, now: Instant) -> bool {
-    ends - now <= LEFT_MAX
-}
-
 /// Whether a lease or a claim that `ends` then is alive, and in need of this.
 pub(super) fn runs_short(ends: Instant, now: Instant) -> bool {
-    now < ends && is_overdue(ends, now)
+    now < ends && ends - now <= LEASE - UNRENEWED_AFTER
 }
 
 impl Interim {

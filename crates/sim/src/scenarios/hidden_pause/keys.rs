@@ -83,7 +83,7 @@ fn keyed(world: &mut World, service: &ServiceId, target: &str) -> Vec<CallDraft>
 }
 
 fn other_than(world: &World, node: NodeId) -> NodeId {
-    world.nodes().find(|it| *it != node).expect("there are several")
+    world.nodes_apart_from(node).next().expect("there are several")
 }
 
 fn send_at_thaw(
@@ -94,7 +94,7 @@ fn send_at_thaw(
 ) -> Script {
     let (thaw_at, deaf_for) = (world.now + PAUSE, PAUSE + world.dice.scale(ms(20), secs(1)));
     pause(world, node, PAUSE);
-    let (from, to) = (world.nodes().collect(), [node].into());
+    let (from, to) = (world.nodes_apart_from(node).collect(), world.nodes_beside(node).collect());
     world.raise(Barrier { from, to, both_ways: false, lane: None, holds: true }, deaf_for);
     meanwhile(world)?;
     world.run_for(thaw_at + ms(1) - world.now);

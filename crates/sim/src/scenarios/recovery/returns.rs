@@ -1,5 +1,7 @@
 //! Nodes return after a recovery, and know something that it did not.
 
+use torpor_model::recovery::Disk;
+
 use super::tests::run;
 use super::*;
 use crate::scenarios::broken_recovery::{expect_latest, run_only};
@@ -58,7 +60,11 @@ fn a_quorum_of_later_members_that_a_recovery_shuts_out_loses_nothing() {
             start_shut_out(world, &later)?;
 
             let plans = recover_from(world, &later)?;
-            assert!(plans[0].shut_out && plans.iter().all(|plan| plan.groups.is_empty()));
+            assert!(plans[0].shut_out && plans[0].groups.is_empty());
+            // If the attempt's faults reboot one of the two, nothing but the absent node could vouch for its disk.
+            for group in plans.iter().flat_map(|plan| &plan.groups) {
+                assert!(group.replicas.iter().any(|it| it.disk == Disk::Unwitnessed), "{group:?}");
+            }
             world.clients.acknowledged = acknowledged;
             start_shut_out(world, &[N3])?;
             later.into_iter().try_for_each(|entry| expect_latest(world, entry, &service))

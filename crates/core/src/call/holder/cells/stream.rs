@@ -325,8 +325,8 @@ impl PinnedCall {
         let Some(ends) = ends.filter(|_| !arrival.route_ends.is_some_and(is_stale)) else {
             return Fence::Lapsed;
         };
-        // An entry's clock is the second one. This node's own could stand still beneath a long fence.
-        let (since, until) = match id.entry == io.config.node {
+        // An entry's clock is the second one. This machine's could stand still beneath a long fence.
+        let (since, until) = match io.peers.shares_clock(id.entry) {
             true => (Some(arrival.received.max(io.now - CHECK_LASTS)), io.now + CHECK_LASTS),
             false => (
                 io.peers.unproven_since(id.entry, arrival.route_ends.unwrap_or(ends), io.now),
