@@ -75,13 +75,9 @@ fn undecided_at_a_move_on_slow_disks(seed: u64) -> usize {
 
 #[test]
 fn a_move_on_slow_disks_leaves_no_key_undecided() {
-    assert_eq!(undecided_at_a_move_on_slow_disks(0), 0);
-}
-
-#[test]
-fn known_issue_other_moves_on_slow_disks_leave_keys_undecided() {
-    let are_all_decided = (1..30).all(|seed| undecided_at_a_move_on_slow_disks(seed) == 0);
-    torpor_check::expect_failure("they outlast a key's wait", || assert!(are_all_decided));
+    for seed in 0..30 {
+        assert_eq!(undecided_at_a_move_on_slow_disks(seed), 0, "seed {seed}");
+    }
 }
 
 /// Five members join five. The `drained` ones of those are told to go at once.

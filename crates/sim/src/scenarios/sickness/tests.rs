@@ -87,8 +87,6 @@ fn calls_lost_on_slow_disks(leader_dies: bool) -> usize {
 }
 
 #[test]
-fn known_issue_an_election_on_slow_disks_outlasts_the_extension_of_leases() {
-    let lost = [false, true].map(calls_lost_on_slow_disks);
-    assert_eq!(lost[0], 0);
-    torpor_check::expect_failure("an extension lasts 8 s", || assert_eq!(lost[1], 0));
+fn an_election_on_slow_disks_ends_within_the_extension_of_leases() {
+    assert_eq!([false, true].map(calls_lost_on_slow_disks), [0, 0]);
 }
