@@ -36,4 +36,18 @@ Components of 0.6.0 lack the two new exports, and are prepared as they were.
 
 ## What it costs
 
-Two exports more, and one more run of each warm-up in a build.
+Small apps with a warm-up of the route that is called, built by 0.6.0 and by this code, on one node of a development build. Their calls alternated.
+Each figure is the median `guest_us` of 200 calls, in three runs. The machine's load average was about 90, so only the pairs compare.
+
+| | 0.6.0 | Now | More |
+|---|---|---|---|
+| Plain WSGI | 319, 318, 826 | 330, 322, 842 | 2% |
+| Flask | 628, 603, 1667 | 673, 652, 1816 | 8% |
+| Django, WSGI | 1699, 466, 452 | 1858, 512, 492 | 9% |
+| Django, ASGI | 1264, 1271, 1238 | 1350, 1359, 1316 | 7% |
+| FastAPI with a lifespan, an async view | 790, 853, 1277 | 926, 961, 1394 | 13% |
+| The same, a plain view | 2966, 1183, 2852 | 3373, 1353, 3257 | 14% |
+| **A view that needs the lifespan, whose warm-up is now dropped** | 2933, 2932, 2928 | 4578, 4587, 4494 | **55%** |
+
+The exit hooks, the workers' thread states, the clock and the unwarmed lifespan were not measured apart.
+No other warm-up of these apps is dropped, nor one of `guests/apps/frameworks`, although asyncio's reads of the clock are now checked. A build of those two took 4.9 and 3.6 s of CPU, from 4.6 and 3.6.

@@ -269,13 +269,13 @@ def connection_under_way_is_no_error() -> object:
     return errors(origin), any(errors(closed))
 
 
-def results(query: str) -> str:
+def results(query: str, run: Callable[[Case], object] = outcome) -> str:
     global origin, closed
     origin, closed = query.split("&")
     groups = {"same": SAME | ONLINE, "fresh": FRESH}
     return json.dumps(
         {
-            group: {name: repr(outcome(case)) for name, case in cases.items()}
+            group: {name: repr(run(case)) for name, case in cases.items()}
             for group, cases in groups.items()
         }
     )
@@ -294,6 +294,7 @@ if __name__ == "__main__":
     time.sleep(0.1)
     for _ in range(3):
         if not os.fork():
-            print(results(sys.argv[1]), flush=True)
+            # A case that is faulty itself must not pass by failing on both.
+            print(results(sys.argv[1], lambda case: case()), flush=True)
             os._exit(0)
         os.wait()

@@ -5,6 +5,7 @@ import urllib.request
 from collections.abc import Callable
 from typing import Any
 
+import certifi
 import httpx
 import requests
 from requests.adapters import HTTPAdapter
@@ -49,4 +50,8 @@ def attempts(url: str) -> str:
     trusting_nobody = lambda: ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)  # noqa: E731
     setattr(ssl, "_create_default_https_context", trusting_nobody)
     results.append(attempt(lambda: urllib.request.urlopen(url)))
+    setattr(certifi, "where", lambda: "/etc/ssl/cert.pem")
+    results.append(attempt(lambda: httpx.get(url)))
+    setattr(requests.adapters, "DEFAULT_CA_BUNDLE_PATH", certifi.where())
+    results.append(through(HTTPAdapter))
     return " ".join(results)

@@ -11,6 +11,8 @@ Beyond 4 MiB, which only a service that does not stream can reach, the next requ
 
 **Not chosen.** Letting the guest wait until the node has connected. `wasi:http` has no such event, and the request of a service that does not stream leaves only once it is whole.
 
+**Left.** An app that reads such a stream itself after the failure, or wraps it anew, misses what was taken.
+
 **Cost.** An upload from a stream holds its first 4 MiB until it is answered.
 
 **Test.** The cases on uploads in `each_call_acts_as_a_forked_worker_of_cpython_does`.

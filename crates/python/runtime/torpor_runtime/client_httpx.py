@@ -25,6 +25,12 @@ def pauses(retries: int) -> Iterator[float]:
     return (0.25 * 2**it if it else 0 for it in range(retries))
 
 
+def has_replaced_certifi() -> bool:
+    """Apps do that to name their own authorities."""
+    certifi = sys.modules.get("certifi")
+    return certifi is not None and certifi.where.__module__ != "certifi.core"
+
+
 def upload_of(request: Any, chunks: Any) -> Upload:
     """The library wraps the app's own object anew for each request."""
     stream = request.stream
@@ -151,6 +157,7 @@ def adapt(module: Any) -> None:
             if (
                 any(map(options.get, options.keys() - PLAIN_OPTIONS - {"verify"}))
                 or not client.has_usual_roots()
+                or has_replaced_certifi()
                 or not client.is_usual(options.get("verify", True))
             ):
                 plain_init(self, **options)

@@ -47,7 +47,8 @@ class Upload:
             self.rest = earlier.rest
 
     def keep(self, chunk: Any) -> bytes:
-        whole = chunk.encode() if isinstance(chunk, str) else bytes(memoryview(chunk))
+        """A source may use its buffer again, so that is copied. Bytes are not."""
+        whole = chunk.encode() if isinstance(chunk, str) else b"".join([chunk])
         if self.kept_bytes > KEPT_BYTES_MAX:
             self.kept = None
         elif self.is_stream and self.kept is not None:

@@ -64,7 +64,7 @@ fn no_client_goes_past_the_apps_own_check_of_a_server() {
         &format!("attempts('{}')", origin.url),
         &format!("capabilities.allowed_outbound_hosts = {grants:?}"),
     );
-    assert_eq!(answer, "200 SSLError SSLError SSLError ValueError URLError");
+    assert_eq!(answer, "200 SSLError SSLError SSLError ValueError URLError ConnectError SSLError");
     assert_eq!(origin.requests().len(), 1);
 }
 
