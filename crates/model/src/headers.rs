@@ -55,6 +55,12 @@ impl Headers {
         self.len() <= HEADERS_MAX && self.text_bytes() <= HEADER_BYTES_MAX
     }
 
+    /// The same with room for the `Content-Length` that a host may add to a head which it has measured.
+    pub fn could_be_a_hosts(&self) -> bool {
+        const LENGTH_FIELD_BYTES: usize = "content-length18446744073709551615".len();
+        self.len() <= HEADERS_MAX + 1 && self.text_bytes() <= HEADER_BYTES_MAX + LENGTH_FIELD_BYTES
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = (&str, &[u8])> + Clone {
         self.raw().map(|(name, value)| (str::from_utf8(name).expect("it was text"), value))
     }

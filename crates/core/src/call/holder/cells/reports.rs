@@ -76,7 +76,9 @@ impl Cells {
         let response_bytes = it.response.body.len() as u64;
         self.bill(it.id, Usage { response_bytes, ..Usage::default() }, io);
         let Some(admitted) = self.jobs.get(id) else { return };
-        if it.is_head {
+        if !it.response.headers.could_be_a_hosts() {
+            return self.distrust(host, io);
+        } else if it.is_head {
             return self.pass_head((host, id), it, leases, io);
         }
         if !admitted.may_answer(&it.response) {
@@ -219,6 +221,7 @@ impl Admitted {
     fn may_answer(&self, response: &Response) -> bool {
         matches!(self.answer, Answer::Owed)
             && !self.is_in_mid_stream()
+            && response.headers.could_be_a_hosts()
             && response.body.len() <= self.pinned.response_bytes_max()
     }
 
