@@ -4,9 +4,11 @@
 //! Code that nobody calls for minutes is let go. Evicted code lives on until the calls that use
 //! it end. A tenant has only a few loads at once, so its reads cannot bury another tenant's.
 //! So has the whole host, so a storm waits where it can still be refused, and not at the disk.
+//! Large loads also [take turns for memory](stages).
 
 mod files;
 mod growth;
+mod stages;
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -25,6 +27,7 @@ use wasmtime::Engine;
 
 use self::files::{FILES_MAX, Room};
 use self::growth::Growth;
+use self::stages::Stage;
 use super::code_file::{Archives, Loader, Native, Read};
 use super::code_pages::CodePages;
 use super::images::{Base, EXPANSIONS_PER_FILE, Expanded, Service, SpareRoom, Stem};
@@ -56,6 +59,8 @@ const EXPIRY_PAUSE: Duration = Duration::from_millis(1);
 const PRELOAD_INTERVAL: Duration = Duration::from_secs(1);
 /// An interpreter with a base takes up to this. Nothing is evicted for one that no call has asked for.
 const PRELOAD_ROOM_BYTES: u64 = 96 << 20;
+/// About what a base takes while it is loaded: it is unpacked, decoded, and then written to its file.
+const BASE_BYTES_PER_STORED_BYTE: usize = 8;
 
 /// Every call that wants the code waits on the same cell, so it is loaded once.
 type Loading = Arc<OnceCell<Option<Loaded>>>;
@@ -87,6 +92,8 @@ pub(super) struct CodeCache {
     loads: Arc<Semaphore>,
     /// Places in the queue for `loads`.
     waiters: Semaphore,
+    reading: Stage,
+    expanding: Stage,
     entries: Arc<Mutex<Entries>>,
     /// The right to make a service its own file.
     making_file: Arc<Semaphore>,
@@ -129,12 +136,15 @@ impl CodeCache {
         rustix::io::fcntl_dupfd_cloexec(std::io::stdin(), highest as i32)?;
         let buffer_bytes = Loader::buffer_bytes(settings.cache_bytes_max);
         let cache_bytes = settings.cache_bytes_max - buffer_bytes;
+        let room = Room::new(cache_bytes, files_max, guests, &engines[Profile::Mapped as usize]);
+        let [reading, expanding] =
+            [(); 2].map(|()| Stage::new(cache_bytes, room.loading_bytes.clone()));
         let entries = Arc::new(Mutex::new(Entries {
             loading: HashMap::new(),
             permits: HashMap::new(),
             loaded: Cache::new(cache_bytes),
             files: LfuCache::default(),
-            room: Room::new(cache_bytes, files_max, guests, &engines[Profile::Mapped as usize]),
+            room,
             growth: Growth::new(),
         }));
         tokio::spawn(expire(entries.clone(), pages.clone(), settings.cache_round));
@@ -153,6 +163,8 @@ impl CodeCache {
             waiters: Semaphore::new(
                 (settings.wide_cells as usize / CELLS_PER_WAITER).max(WAITERS_MIN),
             ),
+            reading,
+            expanding,
             entries,
             making_file: Arc::new(Semaphore::new(1)),
         })
@@ -284,7 +296,10 @@ impl CodeCache {
 
     async fn wake(&self, ImageRef { name, key }: ImageRef) -> Weighed {
         let again = self.entries().wakes_often(name);
-        let read = self.loader.read(name, again).await?;
+        let found = self.loader.find(name).await?;
+        // A sealed image is opened in a copy.
+        let _record = self.reading.claim(found.bytes * (1 + usize::from(key.is_some()))).await;
+        let read = self.loader.read(found, again).await?;
         let keeps = |bytes| self.entries().growth.keeps(now(), name, bytes);
         let Some(needs) = Needs::of(read.run.header()) else {
             return self.link(keeps(read.plain_bytes() as u64), read).await;
@@ -297,7 +312,10 @@ impl CodeCache {
         let Some(Loaded::Stem(stem)) = stem else { bail!("it has no base") };
         let start = match service.start(&stem.base) {
             Some(start) => start,
-            None => Box::pin(service.expand(&image.patch, &stem.base)).await?,
+            None => {
+                let _file = self.expanding.claim(image.patch.plain_bytes()).await;
+                Box::pin(service.expand(&image.patch, &stem.base)).await?
+            }
         };
         self.count_call(&mut self.entries(), name, &service, Some(&image.patch), &stem.base);
         let bytes = if service.small_patch.is_some() { stored_bytes } else { 0 };
@@ -343,10 +361,16 @@ impl CodeCache {
     }
 
     async fn read_stem(&self, needs: Needs) -> Weighed {
-        let read = async { self.link(true, self.loader.read(needs.engine, true).await?).await };
+        let read = async {
+            let found = self.loader.find(needs.engine).await?;
+            let _code = self.expanding.claim(found.bytes).await;
+            self.link(true, self.loader.read(found, true).await?).await
+        };
         let engine = self.once(needs.engine, read).await;
         let Some(Loaded::Engine(engine)) = engine else { bail!("it has no engine") };
-        let run = self.loader.read(needs.base, true).await?.run;
+        let found = self.loader.find(needs.base).await?;
+        let _base = self.expanding.claim(found.bytes * BASE_BYTES_PER_STORED_BYTE).await;
+        let run = self.loader.read(found, true).await?.run;
         let spare_room = self.entries().room.spares.clone();
         let stem = spawn_blocking(move || {
             let stored = BaseMemory::decode(&run.expand()?)?;
@@ -375,7 +399,7 @@ async fn expire(entries: Arc<Mutex<Entries>>, pages: Arc<CodePages>, round: Dura
             let Entries { files, loaded, .. } =
                 &mut *entries.lock().expect("a panic ends the host");
             let spares = loaded.values().filter_map(|it| match it {
-                Loaded::Stem(stem) => stem.base.surplus_spares(),
+                Loaded::Stem(stem) => Some((stem.base.age_spares(ROUNDS_KEPT)?, stem.base.clone())),
                 _ => None,
             });
             let spares: Vec<_> = spares.collect();
@@ -384,11 +408,15 @@ async fn expire(entries: Arc<Mutex<Entries>>, pages: Arc<CodePages>, round: Dura
         if files.is_empty() && expired.is_empty() && spares.is_empty() {
             continue;
         }
+        let (spares, bases): (Vec<_>, Vec<_>) = spares.into_iter().unzip();
         spawn_blocking(|| drop((files, spares))).await.expect("a panic ends the host");
         for loaded in expired {
             drop(loaded);
             pages.give_back();
             tokio::time::sleep(EXPIRY_PAUSE).await;
+        }
+        for base in bases.into_iter().filter(|it| !it.has_idle_spare()) {
+            files::add_spare(base, None).await;
         }
         // This leaves little for the trim, which holds up the host's calls.
         spawn_blocking(Heap::purge).await.expect("a panic ends the host");

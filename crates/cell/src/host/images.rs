@@ -187,9 +187,14 @@ impl Base {
         Ok(())
     }
 
-    /// Those that wakes no longer need.
-    pub fn surplus_spares(&self) -> Option<impl Send + use<>> {
-        self.spares.surplus()
+    /// One round of ageing. Takes out those that wakes no longer need, and those that have held one image for so many
+    /// whole `rounds`.
+    pub fn age_spares(&self, rounds: u8) -> Option<impl Send + use<>> {
+        self.spares.age(rounds)
+    }
+
+    pub fn has_idle_spare(&self) -> bool {
+        self.spares.has_idle()
     }
 }
 

@@ -6,6 +6,7 @@ use torpor_model::Size;
 use torpor_model::activation::Activation;
 
 use crate::fixture::*;
+use crate::purges::status_kib;
 use crate::split::{Splitting, like, marked};
 
 /// More than a base has spare files, and more than the cache and the idle pool can hold.
@@ -75,4 +76,74 @@ async fn kept_images_end_wakes_give_way_to_guests_and_go_when_their_services_fal
 
     assert!(mapped_images(node.pid) > calls.len());
     eventually(|| (mapped_images(node.pid) <= FILES_OF_A_BASE).then_some(())).await;
+}
+
+/// All share their first MiB of data. After that comes `own`, which is repeated over so many MiB.
+fn with_data(own: &str, mib: usize) -> Vec<u8> {
+    let (shared, own) = ("s".repeat(1 << 20), own.repeat((mib << 20) / own.len()));
+    component_with(&format!(
+        r#"(core module $m (memory 640) (data (i32.const 0) "{shared}{own}")) (core instance (instantiate $m))"#
+    ))
+}
+
+/// The first upload of its kind is compiled whole, and the second becomes a base.
+async fn with_base(node: Node) -> Splitting {
+    let mut split = Splitting::on(node);
+    split.upload("tenant", &with_data("+", 1)).await;
+    split.upload("tenant", &with_data("-", 0)).await.unwrap();
+    split
+}
+
+/// Whether any of its memory files has the text.
+fn has_image_with(pid: u32, text: &str) -> bool {
+    let files = std::fs::read_dir(format!("/proc/{pid}/fd")).unwrap().map(|it| it.unwrap().path());
+    let mut images = files
+        .filter(|it| it.read_link().is_ok_and(|it| it.to_string_lossy().contains("torpor-image")));
+    images.any(|it| {
+        std::fs::read(it).is_ok_and(|it| memchr::memmem::find(&it, text.as_bytes()).is_some())
+    })
+}
+
+#[tokio::test]
+async fn no_spare_file_keeps_the_image_of_a_dormant_service() {
+    let node = Node::start_with(&[], |config| config.cache_round = Duration::from_millis(300));
+    let mut split = with_base(node.await).await;
+    let [first, secret] = [with_data("-", 0), with_data("hunter2 ", 1)];
+    let needs = split.upload("tenant", &first).await.unwrap();
+    assert!(split.upload("tenant", &secret).await == Some(needs));
+    let (pid, node) = (split.node.pid, &mut split.node);
+    while !has_image_with(pid, "hunter2") {
+        node.call(get(&secret, "/")).await;
+    }
+    // The other service keeps their base loaded, and needs no spare.
+    let forgotten = async {
+        while has_image_with(pid, "hunter2") {
+            node.call(get(&first, "/")).await;
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::time::timeout(PATIENCE, forgotten).await.expect("the image goes");
+}
+
+#[tokio::test]
+async fn large_wakes_take_turns_for_memory() {
+    const IMAGE_MIB: usize = 24;
+    let node = Node::start_with(&[], |config| config.cache_bytes_max = 32 << 20);
+    let (mut split, mut calls) = (with_base(node.await).await, Vec::new());
+    for tenant in (0..8).map(|number| format!("t{number}")) {
+        let upload = with_data(&tenant, IMAGE_MIB);
+        split.upload("tenant", &upload).await.unwrap();
+        calls.push(get_as(&tenant, &upload, "/"));
+    }
+    let node = &mut split.node;
+    let idle_kib = status_kib(node.pid, "VmHWM:");
+    for call in &calls {
+        node.run(call.clone());
+    }
+    for _ in &calls {
+        assert!(node.finished().await.wake.is_some());
+    }
+    // One is being made, one is in use, and two are spares. Without turns there are eight at once.
+    let grown_mib = (status_kib(node.pid, "VmHWM:") - idle_kib) as usize >> 10;
+    assert!(grown_mib < 6 * IMAGE_MIB, "{grown_mib} MiB");
 }

@@ -1,10 +1,11 @@
 //! Which services get a file of their own, with which a call costs no more than a hot one's.
 //!
-//! Such files and the spare ones lie in what the host's code leaves of the cache, and in the memory that its guests and
+//! Such files, the spare ones and the loads under way lie in what the host's code leaves of the cache, and in the memory that its guests and
 //! Wasmtime's pool are not using. That memory goes back after the very turn in which they take it. Files then keep up to
 //! half of the cache.
 //! Calls that only wait are parked first, since they have touched little of what they hold.
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
 use tokio::runtime::Handle;
@@ -14,6 +15,7 @@ use torpor_sched::{LfuBound, LfuCache};
 use torpor_split::Patch;
 use wasmtime::{Engine, PoolingAllocatorMetrics};
 
+use super::stages::Claim;
 use super::{Base, Budget, CodeCache, Entries, Expanded, Handler, Loaded, Service, SpareRoom};
 use crate::{engine, now};
 
@@ -28,6 +30,8 @@ pub(super) struct Room {
     cache_bytes: u64,
     files_max: usize,
     pub spares: Arc<SpareRoom>,
+    /// What the [stages](super::stages) of loads have claimed.
+    pub loading_bytes: Arc<AtomicU64>,
     guests: Budget,
     slack_bytes: u64,
     pool: PoolingAllocatorMetrics,
@@ -42,6 +46,7 @@ impl Room {
             cache_bytes,
             files_max: files_max as usize,
             spares: Arc::new(SpareRoom::new(cache_bytes / 2)),
+            loading_bytes: Arc::default(),
             guests,
             slack_bytes: budget_bytes / SLACK_PARTS,
             pool: pooled.pooling_allocator_metrics().expect("it has a pool"),
@@ -56,6 +61,11 @@ impl Room {
         of_pool + self.guests.unused_bytes(wanted.saturating_sub(of_pool))
     }
 
+    /// What is held beside the services' own files, and cannot be evicted.
+    fn fixed_bytes(&self) -> u64 {
+        self.spares.bytes() + self.loading_bytes.load(Relaxed)
+    }
+
     /// What files and spares may have of the cache.
     fn own_bytes(&self, code_bytes: u64) -> u64 {
         self.cache_bytes - code_bytes.min(self.cache_bytes / 2)
@@ -63,7 +73,7 @@ impl Room {
 
     fn bound(&self, code_bytes: u64, borrowed_bytes: u64) -> LfuBound {
         let bytes = self.own_bytes(code_bytes) + borrowed_bytes;
-        LfuBound { weight: bytes.saturating_sub(self.spares.bytes()), entries: self.files_max }
+        LfuBound { weight: bytes.saturating_sub(self.fixed_bytes()), entries: self.files_max }
     }
 }
 
@@ -89,13 +99,19 @@ impl CodeCache {
         let is_due = entries.files.miss(name) >= calls_per_file;
         let Some(patch) = patch else { return };
         let Ok(alone) = self.making_file.clone().try_acquire_owned() else { return };
-        if is_due && entries.admits(name, service) {
+        let gets_file = is_due && entries.admits(name, service);
+        if !gets_file && (service.small_patch.is_some() || base.is_stocked()) {
+            return;
+        }
+        // The record, a copy of it and the file, none of which is much larger.
+        let Some(claim) = self.expanding.try_claim(3 * patch.plain_bytes()) else { return };
+        if gets_file {
             let (entries, service) = (self.entries.clone(), service.clone());
-            let making = add_file(entries, name, service, patch.clone(), base.clone());
+            let making = add_file(entries, name, service, patch.clone(), base.clone(), claim);
             tokio::spawn(async { (making.await, alone) });
-        } else if service.small_patch.is_none() && !base.is_stocked() {
+        } else {
             let adding = add_spare(base.clone(), Some(patch.clone()));
-            tokio::spawn(async { (adding.await, alone) });
+            tokio::spawn(async { (adding.await, claim, alone) });
         }
     }
 }
@@ -123,7 +139,7 @@ impl Entries {
 
     fn fit(&mut self) {
         let Entries { loaded, files, room, .. } = self;
-        let held_bytes = |files: &LfuCache<_>| files.weight() + room.spares.bytes();
+        let held_bytes = |files: &LfuCache<_>| files.weight() + room.fixed_bytes();
         let borrowed_bytes = match held_bytes(files) {
             0 => 0,
             held => room.unused_bytes(held.saturating_sub(room.own_bytes(loaded.weight()))),
@@ -159,10 +175,13 @@ async fn add_file(
     service: Arc<Service>,
     patch: Patch,
     base: Arc<Base>,
+    claim: Claim,
 ) {
     let start = now();
     let make = move || Handle::current().block_on(service.expand_afresh(&unbuffered(patch), &base));
-    match spawn_blocking(make).await.expect("a panic ends the host") {
+    let made = spawn_blocking(make).await.expect("a panic ends the host");
+    drop(claim);
+    match made {
         Ok(own) => entries.lock().expect("a panic ends the host").insert_file(name, own),
         Err(error) => {
             let cause = format!("{error:#}");

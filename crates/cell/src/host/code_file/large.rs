@@ -14,6 +14,10 @@ tokio::task_local! {
     pub(in crate::host) static PAYER: Name;
 }
 
+pub(in crate::host) fn payer() -> Option<Name> {
+    PAYER.try_with(Name::clone).ok()
+}
+
 pub(super) struct LargeSteps(Budget);
 
 impl LargeSteps {
@@ -25,7 +29,7 @@ impl LargeSteps {
         &self,
         step: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T, JoinError> {
-        let turn = self.0.acquire(PAYER.try_with(Name::clone).ok(), 1, now()).await;
+        let turn = self.0.acquire(payer(), 1, now()).await;
         spawn_blocking(move || turn.spend(now, step)).await
     }
 }

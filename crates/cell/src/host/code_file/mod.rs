@@ -21,13 +21,13 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use tokio::task::spawn_blocking;
 use torpor_model::Digest;
-use torpor_packs::{Damaged, Piece, Pieces, Run, supplement_name};
+use torpor_packs::{Damaged, Found, Piece, Pieces, Run, supplement_name};
 use wasmtime::Engine;
 
 pub(super) use self::archives::Archives;
 use self::disk::{Disk, STORED_BYTES_PER_TURN};
 use self::large::LargeSteps;
-pub(super) use self::large::PAYER;
+pub(super) use self::large::{PAYER, payer};
 pub use self::partial::Missed;
 use self::partial::Partial;
 use self::placing::Placing;
@@ -85,11 +85,16 @@ impl Loader {
         Archives(self.disk.clone())
     }
 
+    pub async fn find(&self, name: Digest) -> Result<Found> {
+        self.disk.find(name).await
+    }
+
     /// The page cache keeps what may be wanted `again`.
-    pub async fn read(&self, name: Digest, again: bool) -> Result<Read> {
+    pub async fn read(&self, found: Found, again: bool) -> Result<Read> {
+        let name = found.name;
         let (run, supplement) =
-            tokio::join!(self.disk.run(name, again), self.disk.run(supplement_name(name), again));
-        let run = run?;
+            tokio::join!(self.disk.read(found, again), self.disk.run(supplement_name(name), again));
+        let run = Run::parse(name, run?)?;
         Ok(Read { pieces: run.pieces().transpose()?, run, supplement: supplement.ok() })
     }
 

@@ -47,6 +47,10 @@ impl Overlay {
         &self.file
     }
 
+    pub fn has_image(&self) -> bool {
+        !self.changed.is_empty()
+    }
+
     /// Blocks.
     pub fn with_all_pages(mut self, base: &Base) -> Overlay {
         (0..self.is_own.len()).for_each(|page| self.copy_page(page, base));

@@ -2,6 +2,8 @@
 //!
 //! A base keeps as many as its wakes have lately needed at once. With fewer, each wake would cost more just
 //! when wakes queue, and the queue would keep itself going.
+//!
+//! An image can hold secrets, so a spare that has one goes as soon as that service's code would.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
@@ -20,7 +22,7 @@ pub(super) const COUNT_MAX: usize = LOADS_MAX;
 /// A spare that no wake has asked for takes no more than one part in this many of the room.
 const AMPLE_PARTS: u64 = 4;
 
-/// For the spares of all of a host's bases. Each base keeps one, even beyond it.
+/// For the spares of all of a host's bases. A base keeps one even beyond it, until the others take twice that.
 pub(in crate::host) struct SpareRoom {
     bytes: AtomicU64,
     bytes_max: u64,
@@ -30,10 +32,18 @@ pub(in crate::host) struct SpareRoom {
 pub(super) struct Charge(Arc<SpareRoom>, u64);
 
 pub(super) struct Spares {
-    /// Each with the service whose image it holds. The one that has been idle for longest is first.
-    idle: Mutex<Vec<(Overlay, Option<Digest>)>>,
+    /// The one that has been idle for longest is first.
+    idle: Mutex<Vec<Idle>>,
+    /// Less those that were taken out for their age.
     made: AtomicUsize,
     room: Arc<SpareRoom>,
+}
+
+struct Idle {
+    spare: Overlay,
+    /// The one that can use it as it is.
+    service: Option<Digest>,
+    rounds: u8,
 }
 
 impl SpareRoom {
@@ -72,8 +82,8 @@ impl Spares {
 
     /// The one that holds this service, or with none the one that has been idle for longest.
     pub fn take(&self, service: Option<Digest>) -> Option<Overlay> {
-        let is_wanted = |(_, held): &mut (_, _)| service.is_none() || *held == service;
-        lock(&self.idle).extract_if(.., is_wanted).next().map(|(spare, _)| spare)
+        let is_wanted = |it: &mut Idle| service.is_none() || it.service == service;
+        lock(&self.idle).extract_if(.., is_wanted).next().map(|it| it.spare)
     }
 
     /// One that holds no `service` is the next to be taken.
@@ -83,17 +93,32 @@ impl Spares {
         spare.charge = Some(Charge(self.room.clone(), weight));
         let mut idle = lock(&self.idle);
         let place = if service.is_some() { idle.len() } else { 0 };
-        idle.insert(place, (spare, service));
-        let count_max = if self.room.bytes() > self.room.bytes_max { 1 } else { COUNT_MAX };
+        idle.insert(place, Idle { spare, service, rounds: 0 });
+        let count_max = match self.room.bytes() {
+            bytes if bytes <= self.room.bytes_max => COUNT_MAX,
+            bytes => usize::from(bytes.saturating_sub(weight) <= 2 * self.room.bytes_max),
+        };
         let _oldest = (idle.len() > count_max).then(|| idle.remove(0));
         drop(idle);
     }
 
-    /// Takes out the oldest of those beyond the stock.
-    pub fn surplus(&self) -> Option<impl Send + use<>> {
+    pub fn has_idle(&self) -> bool {
+        !lock(&self.idle).is_empty()
+    }
+
+    /// Takes out the oldest of those beyond the stock, and those whose image has been unused for so many whole `rounds`.
+    pub fn age(&self, rounds: u8) -> Option<impl Send + use<>> {
         let mut idle = lock(&self.idle);
-        let count = idle.len().saturating_sub(STOCKED);
-        (count > 0).then(|| idle.drain(..count).collect::<Vec<_>>())
+        let surplus = idle.len().saturating_sub(STOCKED);
+        let mut gone: Vec<_> = idle.drain(..surplus).collect();
+        gone.extend(idle.extract_if(.., |it| {
+            it.rounds = it.rounds.saturating_add(1);
+            it.rounds > rounds && it.spare.has_image()
+        }));
+        if gone.len() > surplus {
+            self.made.fetch_min(idle.len(), Relaxed);
+        }
+        (!gone.is_empty()).then_some(gone)
     }
 
     /// How many were made, and how many are idle.

@@ -124,7 +124,7 @@ async fn wakes_that_overlap_again_and_again_make_no_more_files() {
         }
     }
     assert_eq!(base.spares.counts(), (spares::COUNT_MAX, spares::COUNT_MAX));
-    drop(base.surplus_spares());
+    drop(base.age_spares(u8::MAX));
     assert_eq!(base.spares.counts().1, 3);
 }
 
