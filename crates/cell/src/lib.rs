@@ -38,8 +38,8 @@ pub use child::ChildCommand;
 pub use clock::now;
 pub use combining_lock::CombiningLock;
 pub use compiler::{
-    Allowance, Compiled, Compiler, CompilerConfig, Preparation, Source, check_new_upload,
-    compiler_main,
+    Allowance, Compiled, Compiler, CompilerConfig, Preparation, Source, check_nesting,
+    check_new_upload, compiler_main,
 };
 pub use deterministic::DeterministicRunner;
 pub use engine::{CELLS_MAX, NARROW_CELLS_PER_WIDE, cells_within, guest_bytes_within};

@@ -27,6 +27,8 @@ pub const TIMEOUT_MS: HeaderName = HeaderName::from_static(header::TIMEOUT_MS);
 pub const HEADERS_PARSED_MAX: usize = HEADERS_MAX;
 /// The colon, the space and the line end.
 const HEADER_FRAMING_BYTES: usize = 4;
+/// No registered method has a tenth of it.
+pub const METHOD_BYTES_MAX: usize = 256;
 /// A request gains its length, and two headers that say who sent it.
 const ADDED_FIELDS: usize = 3;
 const ADDED_BYTES: usize = 128;
@@ -57,6 +59,9 @@ pub fn size(headers: &HeaderMap) -> usize {
 pub fn check_size(head: &Parts) -> Result<(), Problem> {
     if head.headers.len() > HEADERS_MAX {
         return Err(invalid(format!("there are over {HEADERS_MAX} headers")));
+    }
+    if head.method.as_str().len() > METHOD_BYTES_MAX {
+        return Err(invalid(format!("the method is over {METHOD_BYTES_MAX} bytes long")));
     }
     let target_bytes = head.uri.path_and_query().map_or(0, |target| target.as_str().len());
     let bytes = target_bytes + size(&head.headers);

@@ -9,6 +9,8 @@ use torpor_model::limits::PAGE_ITEMS_MAX;
 use crate::{headers, invalid};
 
 pub const PAGE_ITEMS_DEFAULT: usize = 100;
+/// Over ten times what the largest batch or job has.
+const VALUES_MAX: usize = 16_384;
 
 fn without_bom(body: &[u8]) -> &[u8] {
     body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body).trim_ascii_end()
@@ -21,6 +23,26 @@ pub fn object<T: DeserializeOwned>(body: &[u8]) -> Result<T, Problem> {
         return Err(invalid("the body must be a JSON object, in UTF-8"));
     }
     serde_json::from_slice(body).map_err(|error| invalid(format!("bad JSON body: {error}")))
+}
+
+/// For a body that may have megabytes of text. As a value takes up to sixty times its bytes once it is parsed, such a
+/// body may have only few.
+pub fn with_few_values(body: &[u8]) -> Result<&[u8], Problem> {
+    let (mut values, mut is_text, mut bytes) = (0, false, body.iter());
+    while let Some(byte) = bytes.next() {
+        match byte {
+            b'"' => is_text = !is_text,
+            b'\\' => _ = bytes.next(),
+            b'[' | b'{' | b',' if !is_text => values += 1,
+            _ => {}
+        }
+    }
+    if values > VALUES_MAX {
+        return Err(invalid(format!(
+            "the body has {values} JSON values, over the limit of {VALUES_MAX}"
+        )));
+    }
+    Ok(body)
 }
 
 /// An object that may be left out.
@@ -47,4 +69,17 @@ pub fn page_among<'a, T>(
         }
     }
     Ok((after, limit))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn values_count_and_signs_in_a_text_do_not() {
+        let text = serde_json::json!({"a": "\\", "b": "\"[{,".repeat(2 * VALUES_MAX)}).to_string();
+        assert!(with_few_values(text.as_bytes()).is_ok());
+        let list = serde_json::json!({"a": "\\", "b": vec![0; VALUES_MAX]}).to_string();
+        assert!(with_few_values(list.as_bytes()).is_err());
+    }
 }

@@ -75,10 +75,12 @@ impl StoreRoute {
             StoreRoute::Entries => listing(query, true)?,
             StoreRoute::Get(key) => KeyValueOp::Get(vec![key.clone()]),
             StoreRoute::SetEntries => {
-                let Entries { items } = parse::object(body)?;
+                let Entries { items } = parse::object(parse::with_few_values(body)?)?;
                 set(items.iter().map(Entry::write).collect::<Result<_, _>>()?)
             }
-            StoreRoute::Batch => KeyValueOp::Batch(parse::object::<BatchBody>(body)?.batch()?),
+            StoreRoute::Batch => KeyValueOp::Batch(
+                parse::object::<BatchBody>(parse::with_few_values(body)?)?.batch()?,
+            ),
             // The body may hold a permit, and a log may keep its command for long.
             StoreRoute::Put(key) => {
                 set(vec![(key.clone(), Write::Set(Bytes::copy_from_slice(body), expiry(query)?))])

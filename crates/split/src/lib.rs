@@ -24,6 +24,7 @@ pub mod fuse;
 pub mod glue;
 mod image;
 pub mod lazy;
+pub mod nesting;
 pub mod peel;
 mod recipe;
 mod returns;

@@ -105,6 +105,11 @@ pub(super) fn check_envelope(bytes: &[u8]) -> Result<(), Problem> {
     Err(Code::InvalidComponent.because(cause))
 }
 
+/// Nothing else may read an upload before this has passed it.
+pub fn check_nesting(bytes: &[u8]) -> Result<(), Problem> {
+    torpor_split::nesting::check(bytes).map_err(|excess| Code::InvalidComponent.because(excess))
+}
+
 /// Limits that a component which was accepted earlier need not keep.
 pub fn check_new_upload(bytes: &[u8]) -> Result<(), Problem> {
     let count = |payload| match payload {

@@ -25,7 +25,7 @@ use tokio::sync::{Mutex, mpsc, oneshot};
 use torpor_model::activation::ComponentFacts;
 use torpor_model::{Code, Problem, Size, Span};
 
-pub use self::build::check_new_upload;
+pub use self::build::{check_nesting, check_new_upload};
 pub use self::preparation::Preparation;
 pub use self::process::compiler_main;
 use crate::child::{Child, ChildCommand, Place, Supervisor};

@@ -330,7 +330,7 @@ fn render(
 }
 
 fn check(link: &HostLink, head: &Parts) -> Result<(), ErrorCode> {
-    if head.method == Method::CONNECT || head.method.as_str().len() > HEADER_BYTES_MAX {
+    if head.method == Method::CONNECT || head.method.as_str().len() > headers::METHOD_BYTES_MAX {
         return Err(ErrorCode::HttpRequestMethodInvalid);
     }
     let too_large = |_| ErrorCode::HttpRequestHeaderSectionSize(Some(HEADER_BYTES_MAX as u32));

@@ -39,6 +39,7 @@ mod memory;
 mod metrics;
 mod openapi;
 mod overload;
+mod oversized;
 mod processes;
 mod proxies;
 mod reboots;

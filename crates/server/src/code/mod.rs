@@ -167,6 +167,7 @@ impl CodeService {
     /// What kind of component it is, and the warnings for its uploader.
     pub async fn inspect(&self, component: Bytes) -> Result<(Role, Vec<&'static str>), Problem> {
         let inspect = move || {
+            torpor_cell::check_nesting(&component)?;
             let when = torpor_snapshot::prepare_when(&component);
             let when = when.map_err(|damage| Code::InvalidComponent.because(damage))?;
             Ok((

@@ -1,6 +1,7 @@
 //! The rewriter on generated, mutated and real components. The cell's tests also run the engines.
 
 mod generate;
+mod nesting;
 mod oracle;
 
 use rand::rngs::Xoshiro256PlusPlus as Random;

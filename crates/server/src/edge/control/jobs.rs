@@ -57,9 +57,9 @@ impl ControlEdge {
     ) -> Result<Answer, Problem> {
         let op = match route {
             JobRoute::Send => {
-                let sent = parse::settings(
+                let sent = parse::settings(parse::with_few_values(
                     &self.read(&mut seat, body, SEND_BYTES_MAX, JSON_TIME_MAX).await?,
-                )?;
+                )?)?;
                 let request = request(sent, &service.host(&self.health.domain))?;
                 let key = headers::key(&head.headers)?;
                 let call = Call { key, ..Call::new(Kind::Client, service.clone(), request) };
@@ -154,12 +154,12 @@ fn request(sent: SendBody, host: &str) -> Result<Request, Problem> {
         (Some(_), Some(_)) => return Err(invalid("give \"body\" or \"body_base64\", not both")),
     };
     let (mut head, ()) = http::Request::new(()).into_parts();
-    (head.uri, head.headers) = (target.into(), header_map(named)?);
+    (head.method, head.uri, head.headers) = (method, target.into(), header_map(named)?);
     headers::check_size(&head)?;
     let may_say = |name: &str| client_may_say(name, false);
     let mut passed = headers::end_to_end(&head.headers, body.len(), may_say);
     passed.push(header::DELAY_MS, delay_ms.to_string().as_bytes());
-    let (method, authority, target) = (method.as_str().into(), host.into(), path.into());
+    let (method, authority, target) = (head.method.as_str().into(), host.into(), path.into());
     Ok(Request {
         method,
         authority,

@@ -2,7 +2,9 @@
 
 use http::header::{IF_MATCH, IF_NONE_MATCH};
 use http::request::Parts;
-pub(super) use torpor_http::parse::{PAGE_ITEMS_DEFAULT, object, page_among, settings};
+pub(super) use torpor_http::parse::{
+    PAGE_ITEMS_DEFAULT, object, page_among, settings, with_few_values,
+};
 use torpor_model::activity::Window;
 use torpor_model::api::{Change, ChangeBody};
 use torpor_model::secret::Sealed;
