@@ -195,6 +195,13 @@ impl Permit {
         more == 0 || self.take(limit, |room| if more <= room { more } else { 0 }) > 0
     }
 
+    /// Grows to `units`, if its tenant may have all that the permit will need in the end. Among permits that grow
+    /// so, the one that lacks least can always finish, however many have begun.
+    pub fn try_grow_toward(&mut self, units: usize, units_in_end: usize) -> bool {
+        let [more, lacking] = [units, units_in_end].map(|it| it.saturating_sub(self.units));
+        more == 0 || self.take(Limit::Share, |room| if lacking <= room { more } else { 0 }) > 0
+    }
+
     /// Takes as many of `more` units as its tenant may have now, and returns their number.
     pub fn grow_up_to(&mut self, more: usize) -> usize {
         self.take(Limit::Share, |room| room.min(more))

@@ -158,3 +158,23 @@ fn other_tenants_unread_downloads_give_way_to_a_large_upload() {
         socket
     });
 }
+
+#[test]
+fn uploads_that_do_not_fit_together_take_turns() {
+    let cluster = small_node();
+    let component = padded(upload_bytes(&cluster, "bound") / 5 / MIB);
+    assert_eq!(upload(&cluster, "default", &component).send().status, 201);
+    let (digest, (first, rest)) = (Digest::of(&component), component.split_at(MIB));
+    let sockets = [(); 12].map(|()| begin_upload(&cluster, "default", digest, component.len()));
+    std::thread::scope(|scope| {
+        for mut socket in sockets {
+            scope.spawn(move || {
+                socket.write_all(first).unwrap();
+                // All of them are under way at once.
+                std::thread::sleep(Duration::from_millis(100));
+                socket.write_all(rest).unwrap();
+                assert_eq!(&status_of(&mut socket), b"HTTP/1.1 200");
+            });
+        }
+    });
+}

@@ -1,6 +1,8 @@
 //! Reading a request's body whole, within a size, a time and its tenant's share of the memory budget.
 //!
-//! Memory is claimed as bytes come, so announcing a large body and sending nothing holds none.
+//! Anybody can announce a large body. So memory is claimed as bytes come, but only while there is room for all that
+//! was announced: otherwise many bodies would each hold a part, and none could end. A client with a token gets all
+//! of it [beforehand](Body::await_room).
 //! A call's body can be [lent](Body::lend) to an [`Upload`] instead.
 
 use std::future::poll_fn;
@@ -167,26 +169,39 @@ impl Body {
         exchange
     }
 
-    /// The bytes are added to `claim`, and hold it for as long as they live.
+    /// Waits for the `room` in which it will be read. Over HTTP/2 an unread body would hold up its connection's
+    /// other streams, so there the room must be free at once.
+    pub(super) async fn await_room(
+        &mut self,
+        wait_max: Duration,
+        room: impl Future<Output = ()>,
+    ) -> Result<(), Problem> {
+        let wait_max = if self.exchange.activity().is_http2 { Duration::ZERO } else { wait_max };
+        self.exchange.enter(Stage::Running);
+        tokio::time::timeout(wait_max, room).await.map_err(|_| no_room_for("bodies"))
+    }
+
+    /// The bytes fill `claim`, which grows if need be. They hold it for as long as they live.
     pub(super) async fn read(
         &mut self,
         bytes_max: usize,
         time_max: Duration,
         claim: Permit,
     ) -> Result<Bytes, Problem> {
-        self.read_with(bytes_max, time_max, Some(claim), |_| Ok(())).await
+        self.read_with(bytes_max, time_max, Some((claim, 0)), |_| Ok(())).await
     }
 
     pub(super) fn is_small(&self) -> bool {
         self.declared_length().is_some_and(|it| it <= UNCOUNTED_BYTES_MAX as u64)
     }
 
-    /// Only a small body may do without a claim. `waits` is called whenever the client owes more.
+    /// Only a small body may do without a claim, which comes with the bytes of it that are for the head.
+    /// `waits` is called whenever the client owes more.
     pub(super) async fn read_with(
         &mut self,
         bytes_max: usize,
         time_max: Duration,
-        claim: Option<Permit>,
+        claim: Option<(Permit, usize)>,
         mut waits: impl FnMut(&Arc<Transfer>) -> Result<(), Problem>,
     ) -> Result<Bytes, Problem> {
         if self.read {
@@ -198,7 +213,7 @@ impl Body {
         };
         let Body { unread, read, trailers, exchange, arrival, .. } = self;
         let incoming = unread.as_mut().expect("it is not read");
-        let claimed = claim.as_ref().map_or(0, Permit::units).into();
+        let claimed = claim.as_ref().map_or(0, |it| it.0.units()).into();
         let counts = Counts { claimed, fresh: 0.into() };
         let mut collect = pin!(async {
             collect(incoming, trailers, bytes_max, claim, &counts).await.inspect(|_| *read = true)
@@ -251,7 +266,7 @@ async fn collect(
     Unread { start, rest: incoming }: &mut Unread,
     trailers: &mut Headers,
     bytes_max: usize,
-    mut claim: Option<Permit>,
+    mut claim: Option<(Permit, usize)>,
     counts: &Counts,
 ) -> Result<Bytes, Problem> {
     let too_large = || {
@@ -261,7 +276,7 @@ async fn collect(
     if incoming.size_hint().lower() > bytes_max as u64 {
         return Err(too_large());
     }
-    let length_max = incoming.size_hint().exact().map_or(bytes_max, |length| length as usize);
+    let declared = incoming.size_hint().exact().map(|rest| start.0.len() + rest as usize);
     let mut bytes = Vec::new();
     let (mut start, end) = std::mem::take(start);
     let has_ended = end.transpose()?.map(|it| *trailers = it).is_some();
@@ -284,11 +299,14 @@ async fn collect(
             return Err(too_large());
         }
         if length > bytes.capacity() {
-            let capacity = (2 * bytes.capacity()).min(length_max).max(length);
-            if claim.as_mut().is_some_and(|claim| !claim.try_grow(capacity - bytes.capacity())) {
-                return Err(no_room_for("bodies"));
+            let capacity = (2 * bytes.capacity()).min(declared.unwrap_or(bytes_max)).max(length);
+            if let Some((permit, head_bytes)) = &mut claim {
+                let whole = declared.unwrap_or(0).max(capacity);
+                if !permit.try_grow_toward(*head_bytes + capacity, *head_bytes + whole) {
+                    return Err(no_room_for("bodies"));
+                }
+                counts.claimed.store(permit.units(), Relaxed);
             }
-            counts.claimed.store(claim.as_ref().map_or(0, Permit::units), Relaxed);
             bytes.reserve_exact(capacity - bytes.len());
         }
         bytes.extend_from_slice(&data);
@@ -297,9 +315,9 @@ async fn collect(
     Ok(held(bytes, claim))
 }
 
-fn held(bytes: Vec<u8>, claim: Option<Permit>) -> Bytes {
+fn held(bytes: Vec<u8>, claim: Option<(Permit, usize)>) -> Bytes {
     match claim {
-        Some(claim) => tie(bytes, claim),
+        Some((claim, _)) => tie(bytes, claim),
         None => bytes.into(),
     }
 }

@@ -351,3 +351,16 @@ async fn a_crowd_waits_in_the_kernel_while_its_thread_is_busy() {
     // Between the two batches, it has waited for the thread.
     assert!(began.elapsed() >= Duration::from_millis(50));
 }
+
+#[tokio::test]
+async fn a_body_gets_no_part_of_a_room_that_cannot_hold_all_of_it() {
+    let budget = Budget::new(4 * MIB);
+    let address = start(64, &budget).await;
+    let _held = take_all(&budget, "acme", MIB);
+    let mut stream = TcpStream::connect(address).await.unwrap();
+    let begun = format!("POST /acme HTTP/1.1\r\ncontent-length: {MIB}\r\n\r\nx");
+    stream.write_all(begun.as_bytes()).await.unwrap();
+    let mut status = [0; 12];
+    stream.read_exact(&mut status).await.unwrap();
+    assert_eq!(&status, b"HTTP/1.1 503");
+}

@@ -147,14 +147,19 @@ impl CallEdge {
         claim.map(Some).ok_or_else(|| no_room_for("headers"))
     }
 
-    /// Memory for the head, to which the body will be added. None if the call's seat covers both.
-    fn claim(&self, tenant: &Name, head: &Parts, body: &Body) -> Result<Option<Permit>, Problem> {
+    /// Memory for the head, with its size. The body will be added to it. None if the call's seat covers both.
+    fn claim(
+        &self,
+        tenant: &Name,
+        head: &Parts,
+        body: &Body,
+    ) -> Result<Option<(Permit, usize)>, Problem> {
         let bytes = HEAD_COPIES * request_weight(head).saturating_sub(SEATED_HEAD_BYTES_MAX);
         if bytes == 0 && body.is_small() {
             return Ok(None);
         }
         let claim = self.room.bodies.try_acquire(Some(tenant.clone()), bytes);
-        claim.map(Some).ok_or_else(|| no_room_for("headers"))
+        claim.map(|it| Some((it, bytes))).ok_or_else(|| no_room_for("headers"))
     }
 }
 

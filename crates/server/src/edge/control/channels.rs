@@ -23,8 +23,8 @@ impl ControlEdge {
         head: &Parts,
         body: &mut Body,
     ) -> Result<Answer, Problem> {
-        let permit = self.uploads.open(seat.tenant());
-        let body = body.read(publish::BODY_BYTES_MAX, JSON_TIME_MAX, permit).await?;
+        let body =
+            self.read_in_turn(seat.tenant(), body, publish::BODY_BYTES_MAX, JSON_TIME_MAX).await?;
         let content_type = head.headers.get(CONTENT_TYPE).map_or(&[][..], |it| it.as_bytes());
         let items = match channel {
             Some(channel) => publish::message(channel, content_type, &body)?,

@@ -198,8 +198,7 @@ impl ControlEdge {
             self.refuse_shadowing(&route, &seat).await?;
         }
         if !head.method.is_safe() && !route.reads_body() {
-            let permit = self.uploads.open(seat.tenant());
-            let reading = body.read(CHANGE_BYTES_MAX, JSON_TIME_MAX, permit);
+            let reading = self.read_in_turn(seat.tenant(), body, CHANGE_BYTES_MAX, JSON_TIME_MAX);
             parse::nothing(&expiry::await_client(&mut seat.expires, reading).await?)?;
         }
         let service = route.service().cloned();
@@ -352,15 +351,8 @@ impl ControlEdge {
         bytes_max: usize,
         time_max: Duration,
     ) -> Result<Bytes, Problem> {
-        let length = body.declared_length().map_or(bytes_max, |it| it as usize);
-        let reading = body.read(bytes_max, time_max, self.uploads.open(seat.tenant()));
-        let bytes =
-            expiry::await_client(&mut seat.expires, reading).await.inspect_err(|problem| {
-                // So a repeat gets through.
-                if *problem == no_room_for("bodies") {
-                    self.make_room(&seat.tenant(), length);
-                }
-            })?;
+        let reading = self.read_in_turn(seat.tenant(), body, bytes_max, time_max);
+        let bytes = expiry::await_client(&mut seat.expires, reading).await?;
         self.confirm(seat.bearer.as_ref().expect("only a token gets a body read")).await?;
         Ok(bytes)
     }
