@@ -187,7 +187,11 @@ impl Command {
                     bytes: Some(&write.access),
                     growth: Growth::OfCall,
                     reporter: if is_job { Reporter::Leader } else { Reporter::Sender },
-                    work: Work::Slight,
+                    work: if write.access.reads_several_values() {
+                        Work::Much
+                    } else {
+                        Work::Slight
+                    },
                 };
                 Description::of_service(&write.access.service, Fence::Write, Barrier::None, cost)
             }
@@ -256,6 +260,7 @@ impl Command {
             | Command::Change0_3(_)
             | Command::KeyValue0_4(..)
             | Command::KeyValue0_5(..)
+            | Command::KeyValue0_6(_)
             | Command::Tenant0_4(_)
             | Command::Prune0_4(_) => Description::of_upkeep(Home::Group, Barrier::Shard),
         }

@@ -18,7 +18,8 @@ use torpor_model::{Code, Generation, Problem, ServiceId, Size};
 
 pub use self::expiry::Present;
 pub(crate) use self::expiry::{Expiring, expiry_in, remove_expired};
-use self::store::{READ_BYTES_MAX, SCAN_ROWS, Store};
+pub(crate) use self::store::READ_BYTES_MAX;
+use self::store::{SCAN_ROWS, Store};
 use super::data_account::Account;
 use super::expiry::{GroupClock, GroupTime};
 use super::legacy::Rules;
@@ -26,7 +27,7 @@ use super::once::Once;
 use super::rows::{self, DiskError, Key, Row, Rows, RowsMut, Space, Stop};
 use super::storage::ROW_OVERHEAD_BYTES;
 use super::tenants::erased;
-use super::{ShardResponse, Terms, Token, WriteClaim, catalog, jobs};
+use super::{Query, ShardResponse, Terms, Token, WriteClaim, catalog, jobs};
 use crate::map::Hash;
 use crate::planted::{Bug, Planted};
 
@@ -77,6 +78,11 @@ impl Access {
         Hash::of_service(&self.service)
     }
 
+    /// The query for this read, from a caller that has room for an answer of `bytes_max`.
+    pub fn asking(self, bytes_max: usize) -> Query {
+        Query::KeyValue { access: self, bytes_max, present: Present::default() }
+    }
+
     /// About the most that it can add to what its tenant stores.
     pub fn growth_bytes_max(&self) -> u64 {
         Access::growth_bytes_max_of(&self.call.op)
@@ -91,6 +97,11 @@ impl Access {
             _ => 1,
         };
         crate::size_of(op) as u64 + rows * ROW_OVERHEAD_BYTES
+    }
+
+    /// Whether it is a write that can read far more than it carries, and can do so again and again.
+    pub(super) fn reads_several_values(&self) -> bool {
+        matches!(&self.call.op, KeyValueOp::Batch(batch) if edits::keys_read_by(batch).len() > 1)
     }
 
     fn open(&self, rows: &impl Rows, present: Present) -> Result<Store<'_>, Stop> {
@@ -190,12 +201,13 @@ impl KeyValueCommand {
         rows: &mut impl RowsMut,
         clock: &mut GroupClock,
         terms: Option<&Terms>,
+        read_bytes_max: usize,
         planted: Planted,
     ) -> Result<(ShardResponse, Option<jobs::Outlook>), DiskError> {
         let (mut has_written, now) = (false, clock.now);
         let mut is_indexed = matches!(self.access.call.op, KeyValueOp::Job(_));
         let mut write = |rows: &mut _| {
-            Stop::settle(self.write(rows, now, &mut is_indexed, planted))
+            Stop::settle(self.write(rows, now, &mut is_indexed, read_bytes_max, planted))
                 .inspect(|it| has_written = it.is_ok())
         };
         let tenant = Some(&self.access.service.tenant);
@@ -222,7 +234,7 @@ impl KeyValueCommand {
         if let KeyValueOp::Job(_) | KeyValueOp::Batch(_) = op {
             return Ok(false);
         }
-        for (key, value) in edits::of(rows, &store, op, Planted::default())?.0 {
+        for (key, value) in edits::of(rows, &store, op, READ_BYTES_MAX, Planted::default())?.0 {
             if store.get(rows, key)? != value {
                 return Ok(false);
             }
@@ -236,6 +248,7 @@ impl KeyValueCommand {
         rows: &mut impl RowsMut,
         now: GroupTime,
         is_indexed: &mut bool,
+        read_bytes_max: usize,
         planted: Planted,
     ) -> Result<Accessed, Stop> {
         let (service, store) = (&self.access.service, self.access.open(rows, self.present)?);
@@ -245,7 +258,8 @@ impl KeyValueCommand {
                 jobs::write(rows, (service, before), (call, self.quota_bytes), now, planted)?;
             return Ok(Accessed { reply: KeyValueReply::Job(reply.into()), grown_bytes: 0 });
         }
-        let (edits, reply) = edits::of(rows, &store, &self.access.call.op, planted)?;
+        let (edits, reply) =
+            edits::of(rows, &store, &self.access.call.op, read_bytes_max, planted)?;
         let after = store.write(rows, edits, self.quota_bytes)?;
         let timer_ms = |account: Account| account.expiring.map(Expiring::timer_ms);
         if timer_ms(after) != timer_ms(before) && !planted.has(Bug::UnindexedExpiry) {

@@ -188,11 +188,13 @@ pub enum Command {
     Migration(MigrationCommand),
     Jobs(jobs::JobsCommand),
     RaiseChannelEpoch,
-    KeyValue(KeyValueCommand),
+    /// Written by release 0.6.0, whose batches could read any number of bytes.
+    KeyValue0_6(KeyValueCommand),
     Change(ChangeCommand),
     /// It goes to every shard.
     UndoWrites(ServiceId, Undone),
     RestoreOutcome(Box<RestoreOutcome>),
+    KeyValue(KeyValueCommand),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -453,6 +455,7 @@ pub fn apply(
 ) -> Result<Applied, DiskError> {
     let (time, command, terms, limit) = entry::decode(&entry.data)?;
     let terms = terms.as_ref();
+    let read_bytes_max = command.read_bytes_max();
     let mut command = command.updated();
     let mut measured = Measured::new(rows);
     let rows = &mut measured;
@@ -546,12 +549,15 @@ pub fn apply(
         }
         Command::UndoWrites(service, undone) => undone.apply(rows, &mut clock, &service)?,
         Command::RestoreOutcome(command) => command.apply(rows, &mut clock)?,
-        Command::Finish0_4(..) | Command::KeyValue0_4(..) | Command::KeyValue0_5(..) => {
+        Command::Finish0_4(..)
+        | Command::KeyValue0_4(..)
+        | Command::KeyValue0_5(..)
+        | Command::KeyValue0_6(_) => {
             unreachable!("it was updated")
         }
         Command::KeyValue(command) => {
             let found;
-            (found, jobs) = command.apply(rows, &mut clock, terms, planted)?;
+            (found, jobs) = command.apply(rows, &mut clock, terms, read_bytes_max, planted)?;
             found
         }
         Command::Jobs(command) => {

@@ -7,6 +7,8 @@ mod greeting;
 mod listing;
 mod outwaiting;
 mod tenants;
+#[cfg(test)]
+mod tests;
 mod token_leases;
 mod translate;
 mod upload;
@@ -38,13 +40,13 @@ pub use self::tenants::{TenantReply, TenantRequest};
 pub(crate) use self::token_leases::TokenLeases;
 pub use self::token_leases::{token_leases_end_after, too_late};
 pub(crate) use self::translate::cluster_status;
-use self::translate::own_view;
+use self::translate::{KEYS_ANSWER_BYTES_MAX, own_view};
 use self::upload::{Push, Upload};
 use crate::config::{CONTROL_TIMEOUT, UPLOAD_TIMEOUT};
 use crate::event::{Effect, RequestId};
 use crate::io::{Io, Signal};
 use crate::names::NameLease;
-use crate::shard::rpc::RpcCaller;
+use crate::shard::rpc::{RpcCaller, SMALL_BYTES_MAX};
 use crate::tenancy::meter;
 use crate::timed::Timed;
 use crate::wire::{Guard, Op, RpcId};
@@ -347,6 +349,14 @@ impl Control {
                 let request = self.asking.remove(id).expect("just found").request;
                 return io.signal(Signal::Gather(id, request.into(), lifecycle.standing.floor));
             }
+            // Only now does it take a turn in the window, and only for about its size.
+            (ControlRequest::ReadKeys(access), ShardResponse::Larger { bytes })
+                if bytes <= KEYS_ANSWER_BYTES_MAX =>
+            {
+                let shard = io.config.map.shard_of(access.hash());
+                let query = access.clone().asking(bytes + SMALL_BYTES_MAX);
+                return asking.ask_further(id, vec![shard], query, io);
+            }
             (ControlRequest::List { limit, .. }, ShardResponse::Services(services)) => {
                 let page = asking.services.merge(services, *limit, asking.rpcs.is_empty());
                 let Some(page) = page else { return };
@@ -448,6 +458,7 @@ impl Control {
             self.task_ended(ended, io);
         }
         while let Some((id, asking)) = self.asking.pop_due(io.now) {
+            let awaits_turn = asking.rpcs.iter().any(|rpc| io.rpcs.awaits_turn(*rpc));
             let result = match (cancel(&asking.rpcs, io) && asking.changes, asking.request) {
                 (_, ControlRequest::Cluster) => Ok(own_view(io)),
                 (
@@ -460,6 +471,8 @@ impl Control {
                 }
                 _ if asking.is_resumed => Err(Code::OutcomeUnavailable
                     .because("the prune has not come to its end; send it again to go on")),
+                (false, _) if awaits_turn => Err(Code::Overloaded
+                    .because("too many large requests are on their way to the shard")),
                 (may_change, _) => Err(io.name_awaited(unanswered(may_change), &asking.groups)),
             };
             self.finish(id, result, io);

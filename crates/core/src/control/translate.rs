@@ -25,12 +25,13 @@ use super::{ControlReply, ControlRequest};
 use crate::call::in_progress;
 use crate::config::CONTROL_TIMEOUT;
 use crate::io::Io;
+use crate::shard::rpc::SMALL_BYTES_MAX;
 use crate::wire::{Guard, Op};
 
 /// A change without a key is repeated only by this node, and only until it times out.
 const OWN_RECEIPT_RETENTION: Duration = CONTROL_TIMEOUT.saturating_mul(6);
 /// It holds the largest value, or a whole page of keys.
-const KEYS_ANSWER_BYTES_MAX: usize = 1 << 20;
+pub(super) const KEYS_ANSWER_BYTES_MAX: usize = 1 << 20;
 /// For a request that can do without its answer, and is needed most while a group is down.
 const OPTIONAL_WAIT: Duration = Duration::from_millis(500);
 
@@ -123,14 +124,9 @@ pub(super) fn ops(request: &ControlRequest, io: &mut Io) -> Vec<(GroupId, Op)> {
                 (question.tenant().expect("taken earlier").clone(), TenantQuery::Lifecycle);
             (Hash::of_tenant(&tenant), Op::Query(Query::Tenant { tenant, query }))
         }
-        ControlRequest::ReadKeys(access) => (
-            access.hash(),
-            Op::Query(Query::KeyValue {
-                access,
-                bytes_max: KEYS_ANSWER_BYTES_MAX,
-                present: Default::default(),
-            }),
-        ),
+        ControlRequest::ReadKeys(access) => {
+            (access.hash(), Op::Query(access.asking(SMALL_BYTES_MAX)))
+        }
         ControlRequest::KeyValueQuota { tenant } => (
             Hash::of_tenant(&tenant),
             Op::Query(Query::Tenant { tenant, query: TenantQuery::Status }),

@@ -11,7 +11,7 @@ use torpor_fair::Tally;
 use torpor_model::host_call::{HostCallId, HostReply};
 use torpor_model::{Code, Instant, Name, Problem};
 use torpor_state::planted::Bug;
-use torpor_state::{Access, Command, KeyValueCommand, Limit, Query, ShardResponse, WriteClaim};
+use torpor_state::{Access, Command, KeyValueCommand, Limit, ShardResponse, WriteClaim};
 
 use super::quota_grant::{self, ROOM_WAIT_MAX, turns};
 use super::{Purpose, Silence, meter};
@@ -112,8 +112,7 @@ fn query(id: HostCallId, read: Read, expires: Instant, io: &mut Io) {
     let (access, bytes_max) = (read.access.clone(), read.bytes_max);
     let kind = Kind::Read(Box::new(read));
     if let Some(operation) = Operation::admit(id, &access, bytes_max, expires, kind, io) {
-        let (hash, query) =
-            (access.hash(), Query::KeyValue { access, bytes_max, present: Default::default() });
+        let (hash, query) = (access.hash(), access.asking(bytes_max));
         super::ask(hash, Op::Query(query), Purpose::Operation(operation), expires, io);
     }
 }

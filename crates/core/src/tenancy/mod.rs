@@ -112,8 +112,8 @@ pub(crate) fn tick(io: &mut Io) {
             }
             continue;
         }
-        let sent = io.rpcs.cancel(id);
-        end(purpose, Err(if sent { Silence::Unanswered } else { Silence::Unsent }), io);
+        let unsent = if io.rpcs.awaits_turn(id) { Silence::Crowded } else { Silence::Unsent };
+        end(purpose, Err(if io.rpcs.cancel(id) { Silence::Unanswered } else { unsent }), io);
     }
     io.accounts.quota_grants.forget_idle(io.now);
     io.accounts.rates.tick(io.now);

@@ -1,5 +1,8 @@
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
 use torpor_model::Route;
+use torpor_model::limits::{HEADER_BYTES_MAX, HEADERS_MAX};
 
 use super::*;
 
@@ -130,6 +133,59 @@ fn no_rule_grows_a_head_past_its_limit() {
     ] {
         assert_eq!(site(rules).ask("GET", &path, &[]).err(), Some(Code::ResponseTooLarge));
     }
+}
+
+/// Of a length from nothing to about `bytes_max`, with each order of magnitude as likely.
+fn text_of(pieces: &[&str], bytes_max: usize, random: &mut ChaCha8Rng) -> String {
+    let (bytes, mut text) =
+        (bytes_max >> random.random_range(0..=bytes_max.ilog2()), String::new());
+    while text.len() < bytes {
+        text += pieces[random.random_range(0..pieces.len())];
+    }
+    text
+}
+
+#[test]
+fn any_rules_and_any_path_give_a_bounded_head_after_a_few_reads() {
+    const PATTERNS: [&str; 5] = ["/*", "/site/*", "/site/:a", "/site/:a/*", "/site/*/:a"];
+    let mut answered = 0;
+    for seed in 0..200 {
+        let random = &mut ChaCha8Rng::seed_from_u64(seed);
+        let count = 1000 >> random.random_range(0..10);
+        let mut rules = |count| {
+            Vec::from_iter((0..count).map(|_| {
+                // Together they have up to ten times the size of a change.
+                let template = text_of(&[":a", ":splat", "/", "x", ":b"], 640_000 / count, random);
+                (
+                    PATTERNS[random.random_range(0..PATTERNS.len())],
+                    template,
+                    random.random_range(0..2000),
+                )
+            }))
+        };
+        let redirects = Value::from_iter(rules(seed as usize % 3).into_iter().map(|(from, to, number)| {
+            json!({"from": from, "to": format!("/site/{to}"), "status": if number % 2 == 0 { 200 } else { 301 }})
+        }));
+        let header_rules = Value::from_iter(rules(count).into_iter().map(
+            |(path, value, number)| json!({"path": path, "set": {format!("x{number}"): value}}),
+        ));
+        let mut site = site(json!({"redirects": redirects, "header_rules": header_rules,
+            "html_handling": "auto-trailing-slash", "fallback": "404.html", "nearest_fallback": true}));
+        let path = text_of(
+            &["a", "folder/", "%20", "%41", "%", "é", "/"][..random.random_range(1..8)],
+            64_000,
+            random,
+        );
+        if let Ok(Response { headers, .. }) = site.ask("GET", &format!("/{path}"), &[]) {
+            assert!(
+                headers.len() <= HEADERS_MAX && headers.text_bytes() <= HEADER_BYTES_MAX,
+                "seed {seed}"
+            );
+            answered += 1;
+        }
+        assert!(site.host.bytes_read < 64 << 10, "seed {seed}: {}", site.host.bytes_read);
+    }
+    assert!((20..180).contains(&answered), "{answered}");
 }
 
 #[test]

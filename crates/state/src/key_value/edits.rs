@@ -2,9 +2,11 @@
 //!
 //! A set replaces a key's expiry. An increment and a swap keep it.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use bytes::Bytes;
-use torpor_model::Code;
 use torpor_model::key_value::{Batch, BatchResult, Expiry, KeyValueOp, KeyValueReply, Write};
+use torpor_model::{Code, Size};
 
 use super::store::{Edits, Store, Value};
 use crate::planted::{Bug, Planted};
@@ -18,6 +20,7 @@ pub(super) fn of<'a>(
     rows: &impl Rows,
     store: &Store,
     op: &'a KeyValueOp,
+    read_bytes_max: usize,
     planted: Planted,
 ) -> Result<(Edits<'a>, KeyValueReply), Stop> {
     let counted =
@@ -50,30 +53,53 @@ pub(super) fn of<'a>(
             (edit.into_iter().collect(), KeyValueReply::Flag(swapped))
         }
         KeyValueOp::Batch(batch) => {
-            let (edits, result) = of_batch(rows, store, batch, planted)?;
+            let (edits, result) = of_batch(rows, store, batch, read_bytes_max, planted)?;
             (edits, KeyValueReply::Batch(result))
         }
         _ => unreachable!("the holder sends a read as a query"),
     })
 }
 
+/// Those whose values it may look at.
+pub(super) fn keys_read_by(batch: &Batch) -> BTreeSet<&str> {
+    let writes =
+        batch.writes.iter().filter(|it| matches!(it.1, Write::Increment(..) | Write::Expire(_)));
+    batch.conditions.iter().map(|it| &*it.0).chain(writes.map(|it| &*it.0)).collect()
+}
+
 fn of_batch<'a>(
     rows: &impl Rows,
     store: &Store,
     batch: &'a Batch,
+    read_bytes_max: usize,
     planted: Planted,
 ) -> Result<(Edits<'a>, BatchResult), Stop> {
     let (mut edits, mut failed, mut sums) = (Edits::new(), Vec::new(), Vec::new());
+    let mut known = BTreeMap::<&str, Option<Value>>::new();
+    let mut stored = |key: &'a str| -> Result<Option<Value>, Stop> {
+        if let Some(value) = known.get(key) {
+            return Ok(value.clone());
+        }
+        let value = store.get(rows, key)?;
+        if store.read_bytes.get() > read_bytes_max {
+            let limit = Size(read_bytes_max as u64);
+            let detail = format!(
+                "the values that this batch tests, counts up or gives an expiry are over {limit} together: split it"
+            );
+            return Err(Code::BodyTooLarge.because(detail).into());
+        }
+        known.insert(key, value.clone());
+        Ok(value)
+    };
     for (place, (key, condition)) in batch.conditions.iter().enumerate() {
-        if !condition.holds_for(store.get(rows, key)?.map(|it| it.bytes).as_ref()) {
+        if !condition.holds_for(stored(key)?.map(|it| it.bytes).as_ref()) {
             failed.push(place);
         }
     }
     let holds = failed.is_empty();
     for (key, write) in batch.writes.iter().filter(|_| holds || planted.has(Bug::FailedBatchWrites))
     {
-        let old =
-            || edits.get(key.as_str()).map_or_else(|| store.get(rows, key), |it| Ok(it.clone()));
+        let mut old = || edits.get(key.as_str()).map_or_else(|| stored(key), |it| Ok(it.clone()));
         let expires_ms = match write.expiry() {
             Expiry::Never => None,
             Expiry::AtUnixMs(ms) => Some(ms),

@@ -12,8 +12,8 @@ use super::expiry::{Deadline, Deadlines, Expiring, Present, cost};
 use crate::data_account::Account;
 use crate::rows::{DiskError, Key, Rows, RowsMut, Stop};
 
-/// The values that one read may return, and that one listing or one sweep passes over.
-pub(super) const READ_BYTES_MAX: usize = 8 * OPERATION_BYTES_MAX;
+/// The values that one read may return, that one batch may look at, and that one listing or one sweep passes over.
+pub(crate) const READ_BYTES_MAX: usize = 8 * OPERATION_BYTES_MAX;
 /// Values may be large, so only this many are in memory at once.
 pub(super) const SCAN_ROWS: usize = 32;
 /// Healthy clocks can be so far behind the time that the log has reached.
@@ -37,12 +37,15 @@ pub(super) struct Store<'a> {
     present: Present,
     /// It has hidden a key that the log does not have as expired.
     pub is_ahead_of_log: Cell<bool>,
+    /// Of all values that it was asked for, even those that it has hidden.
+    pub read_bytes: Cell<usize>,
 }
 
 impl<'a> Store<'a> {
     pub fn new(service: &'a ServiceId, name: &'a str, account: Account, present: Present) -> Self {
         let start = account.store_key(service, name);
-        Store { service, name, account, start, present, is_ahead_of_log: Cell::new(false) }
+        let (is_ahead_of_log, read_bytes) = Default::default();
+        Store { service, name, account, start, present, is_ahead_of_log, read_bytes }
     }
 
     fn row_key(&self, key: &str) -> Key {
@@ -95,6 +98,7 @@ impl<'a> Store<'a> {
 
     pub fn get(&self, rows: &impl Rows, key: &str) -> Result<Option<Value>, Stop> {
         let bytes = rows.get(&self.row_key(key).0)?;
+        self.read_bytes.update(|sum| sum + bytes.as_ref().map_or(0, Bytes::len));
         bytes.map_or(Ok(None), |bytes| self.unless_expired(rows, key, bytes))
     }
 
@@ -142,26 +146,27 @@ impl<'a> Store<'a> {
         edits: Edits,
         quota_bytes: u64,
     ) -> Result<Account, Stop> {
-        let (before, mut deadlines) = (self.account, Vec::new());
+        let (before, mut olds) = (self.account, Vec::new());
         let mut account = before;
         for (key, new) in &edits {
             let old = rows.get(&self.row_key(key).0)?;
             let deadline = if old.is_some() { self.deadline(rows, key)? } else { None };
             account.bytes +=
                 new.as_ref().map_or(0, |it| cost(key, it.bytes.len(), it.expires_ms.is_some()));
-            account.bytes -= old.map_or(0, |it| cost(key, it.len(), deadline.is_some()));
-            deadlines.push(deadline);
+            account.bytes -= old.as_ref().map_or(0, |it| cost(key, it.len(), deadline.is_some()));
+            olds.push((deadline, old.as_ref() == new.as_ref().map(|it| &it.bytes)));
         }
         if account.bytes > before.bytes.max(quota_bytes) {
             return Err(before.over_quota(self.service, quota_bytes).into());
         }
-        for ((key, new), old) in edits.into_iter().zip(deadlines) {
+        for ((key, new), (old, is_same)) in edits.into_iter().zip(olds) {
             let expires_ms = new.as_ref().and_then(|it| it.expires_ms);
             if expires_ms != old.map(|it| it.unix_ms) {
                 let new = expires_ms.map(|ms| Expiring::add(&mut account.expiring, ms));
                 Deadlines::of(self.service, account).replace(rows, (self.name, key), old, new)?;
             }
             match new {
+                Some(_) if is_same => {}
                 Some(value) => rows.put(&self.row_key(key).0, &value.bytes)?,
                 None => rows.delete(&self.row_key(key).0)?,
             }

@@ -10,7 +10,7 @@ use crate::rows::{DiskError, RowsMut};
 use crate::tenants::{roster, token_key};
 use crate::{
     ChangeCommand, CodeCommand, Command, Finish, GroupClock, KeyValueCommand, PruneCommand,
-    Receipt, ShardResponse, TenantAction, TenantCommand, Token, code, put_new, sweep,
+    Receipt, ShardResponse, TenantAction, TenantCommand, Token, code, key_value, put_new, sweep,
 };
 
 /// A change as release 0.1.0 logged it.
@@ -78,6 +78,11 @@ impl Command {
         }
     }
 
+    /// The bytes of values that it may read, if it is a batch.
+    pub(crate) fn read_bytes_max(&self) -> usize {
+        if let Command::KeyValue0_6(_) = self { usize::MAX } else { key_value::READ_BYTES_MAX }
+    }
+
     /// The present form of a command that has only gained a field since it was logged.
     pub(crate) fn updated(self) -> Command {
         match self {
@@ -93,6 +98,7 @@ impl Command {
                     ..KeyValueCommand::new(access, token, quota_bytes)
                 })
             }
+            Command::KeyValue0_6(write) => Command::KeyValue(write),
             Command::Code(CodeCommand::Record0_4(service, component, facts, age)) => {
                 let role = Role::Component;
                 Command::Code(CodeCommand::Record { service, component, facts, age, role })

@@ -1,17 +1,38 @@
 //! What one entry or one query reads and returns is bounded, whatever a tenant has stored.
 
-use torpor_model::key_value::{KeyValueCall, KeyValueOp};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use torpor_model::key_value::{
+    Batch, Condition, Expiry, KeyValueCall, KeyValueOp, OPERATION_KEYS_MAX, Write,
+};
 
 use super::*;
 use crate::Retention;
+use crate::commands::Work;
+use crate::key_value::READ_BYTES_MAX;
+
+const LARGE_VALUE_BYTES: usize = 500_000;
 
 impl Group {
     fn fill(&mut self, generation: u64, keys: usize) {
         let pairs = (0..keys).map(|number| (number.to_string(), Bytes::new())).collect();
-        let call = KeyValueCall { store: "default".into(), op: KeyValueOp::Set(pairs) };
+        self.run(Command::KeyValue(self.operation(generation, KeyValueOp::Set(pairs))));
+    }
+
+    fn operation(&self, generation: u64, op: KeyValueOp) -> KeyValueCommand {
+        let call = KeyValueCall { store: "default".into(), op };
         let access = Access { service: service("s"), generation: Generation(generation), call };
         let token = Token { incarnation: Incarnation(1), number: self.index };
-        self.run(Command::KeyValue(KeyValueCommand::new(access, token, u64::MAX)));
+        KeyValueCommand::new(access, token, u64::MAX)
+    }
+
+    fn with_large_values() -> Group {
+        let (mut group, value) = (Group::default(), Bytes::from(vec![b'x'; LARGE_VALUE_BYTES]));
+        for key in 0..OPERATION_KEYS_MAX {
+            let set = KeyValueOp::Set(vec![(key.to_string(), value.clone())]);
+            group.run(Command::KeyValue(group.operation(1, set)));
+        }
+        group
     }
 
     /// Gives the service about 1 MB of history.
@@ -109,4 +130,46 @@ fn a_small_ask_about_a_large_outcome_gets_only_its_size() {
     assert!(query(&group, &look).unwrap() == size);
     let with_room = Query::LargeCall { service: service("s"), key, bytes_max: 2 << 20 };
     assert!(query(&group, &with_room).unwrap() == record);
+}
+
+fn renewal(keys: usize) -> KeyValueOp {
+    let writes = (0..keys).map(|key| (key.to_string(), Write::Expire(Expiry::AtUnixMs(DAY_MS))));
+    KeyValueOp::Batch(Batch { conditions: Vec::new(), writes: writes.collect() })
+}
+
+#[test]
+fn a_batch_that_frees_nothing_reads_no_more_than_its_limit_and_takes_turns() {
+    let mut group = Group::with_large_values();
+    for seed in 0..100 {
+        let random = &mut ChaCha8Rng::seed_from_u64(seed);
+        let keys = random.random_range(1..if seed % 2 == 0 { 12 } else { OPERATION_KEYS_MAX });
+        let mut batch = Batch::default();
+        for _ in 0..random.random_range(0..=OPERATION_KEYS_MAX) {
+            batch.conditions.push((random.random_range(0..keys).to_string(), Condition::Present));
+        }
+        for _ in 0..random.random_range(0..=OPERATION_KEYS_MAX) {
+            let expiry = Expiry::AtUnixMs(random.random_range(DAY_MS..2 * DAY_MS));
+            batch.writes.push((random.random_range(0..keys).to_string(), Write::Expire(expiry)));
+        }
+        let named =
+            batch.conditions.iter().map(|it| &it.0).chain(batch.writes.iter().map(|it| &it.0));
+        let values = BTreeSet::from_iter(named).len();
+        let command = Command::KeyValue(group.operation(1, KeyValueOp::Batch(batch)));
+        assert_eq!(command.describe().cost.work == Work::Much, values > 1, "seed {seed}");
+        let Applied { found, work_bytes, .. } = group.apply(command);
+        let is_refused =
+            matches!(&found, ShardResponse::Rejected(it) if it.code == Code::BodyTooLarge);
+        assert_eq!(is_refused, values * LARGE_VALUE_BYTES > READ_BYTES_MAX, "seed {seed}");
+        // The account needs the length of each value that gets an expiry, but no value is written.
+        assert!(work_bytes < 2 * READ_BYTES_MAX, "seed {seed}: {work_bytes}");
+    }
+}
+
+#[test]
+fn a_batch_of_any_size_that_0_6_logged_still_takes_effect() {
+    let mut group = Group::with_large_values();
+    let rows = group.rows.len();
+    let found = group.run(Command::KeyValue0_6(group.operation(1, renewal(OPERATION_KEYS_MAX))));
+    assert!(matches!(found, ShardResponse::KeyValue(_)), "{found:?}");
+    assert!(group.rows.len() >= rows + 2 * OPERATION_KEYS_MAX);
 }

@@ -204,3 +204,22 @@ fn javascript_has_expiry_prefixes_and_batches() {
     ]);
     assert_eq!(cluster.call(0, "js", "/").send().json(200), expected);
 }
+
+#[test]
+fn a_batch_looks_at_no_more_values_than_a_read_returns() {
+    let cluster = Cluster::start(1);
+    cluster.deploy("a", CAPABLE, STORES);
+    let store = |path: &str| cluster.control(0, &format!("S/a/stores/default/{path}"));
+    let value = vec![b'x'; 500_000];
+    for key in 0..9 {
+        store(&format!("keys/{key}")).post(value.clone()).method("PUT").send().json(200);
+    }
+    let renew = |keys| {
+        let writes = (0..keys)
+            .map(|key| json!({"op": "expire", "key": format!("{key}"), "ttl_ms": 3_600_000}));
+        store("batch").post(json!({"writes": Vec::from_iter(writes)}).to_string()).send()
+    };
+    renew(9).problem(413, "body_too_large");
+    renew(8).json(200);
+    assert!(store("keys/7").send().body == value);
+}

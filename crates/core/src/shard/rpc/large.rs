@@ -60,6 +60,11 @@ impl Rpcs {
         Some(id)
     }
 
+    #[cfg(test)]
+    pub fn window_bytes(&self, id: RpcId) -> Option<usize> {
+        self.pending[&id].op.bulk().map(|(_, bytes)| bytes)
+    }
+
     pub fn awaits_turn(&self, id: RpcId) -> bool {
         self.windows.is_waiting(id)
     }
