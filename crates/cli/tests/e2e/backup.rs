@@ -438,7 +438,7 @@ fn a_restore_suspends_tokens_and_wants_the_key_that_outcomes_need() {
 
     // The version lies outside the checksum.
     let manifest = fs::read_to_string(cluster.path("saved/backup.json")).unwrap();
-    let manifest = manifest.replace("\"version\": 6", "\"version\": 1");
+    let manifest = manifest.replace("\"version\": 7", "\"version\": 1");
     fs::write(cluster.path("saved/backup.json"), manifest).unwrap();
     let old = ["cluster", "restore", "saved", "--key", "old", "a=127.0.0.1"];
     cluster.cli(&old).fails(2, "--keys-may-repeat");

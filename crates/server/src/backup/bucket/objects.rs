@@ -220,6 +220,8 @@ impl Bucket {
     pub async fn finds_archived(self, name: ObjectName) -> anyhow::Result<bool> {
         match self.range(name, 0..1).await {
             Err(error) if error.is::<Archived>() => Ok(true),
+            // The listing decides what is missing.
+            Err(error) if error.is::<Damaged>() => Ok(false),
             read => read.map(|_| false),
         }
     }

@@ -83,15 +83,18 @@ fn jobs_come_back_with_their_keys_also_in_another_cluster_and_a_copy_runs_none()
     wait_until("two ends", || {
         [&done, &dead].map(|it| state(&cluster, "default", it)) == ["done", "dead"]
     });
-    let soon = json!({"body": format!("after 1000\n{COUNT}")}).to_string();
+    // So this one is still open in the backup.
+    cluster.cli(&["hold", "app"]).ok();
+    let soon = json!({ "body": COUNT }).to_string();
     let soon = cluster.control(0, "S/app/jobs").post(soon).send().json(202);
     cluster.cli(&["cluster", "backup", "saved"]).ok();
     let assert_back = |cluster: &Cluster| {
+        cluster.cli(&["hold", "app", "--lift"]).ok();
         wait_until("the job", || state(cluster, "default", &soon) == "done");
         let states = [&done, &dead, &far].map(|it| state(cluster, "default", it));
         assert_eq!(states, ["done", "dead", "waiting"]);
         assert_eq!(send(cluster, "done", json!({ "body": COUNT }))["replayed"], true);
-        assert_ne!(guest(cluster, 0, "app", "kv default get n"), "1");
+        assert_eq!(guest(cluster, 0, "app", "kv default get n"), "2");
     };
     assert_eq!(restore(&cluster, &["--replace"]).json()["services"][0]["jobs"], 4);
     assert_back(&cluster);
