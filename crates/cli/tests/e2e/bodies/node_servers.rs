@@ -29,16 +29,18 @@ fn a_stated_length_counts_and_a_request_keeps_its_body_or_its_lack_of_one() {
     for streaming in [false, true] {
         deploy_script(&cluster, SCRIPT, &format!("streaming = {streaming}"));
         let call = |path: &str| cluster.call(0, "js", path);
-        let paths = ["/streamed/40000", "/whole/40000", "/streamed/50000", "/whole/50000"];
-        let lengths = paths.map(|path| {
-            let answer = call(path).once().ok().filter(|it| it.status == 200)?;
-            Some((answer.header("content-length").map(String::from), answer.body.len()))
+        let whole = ["/streamed/40000", "/whole/40000"].map(|path| {
+            let answer = call(path).send();
+            (answer.header("content-length").map(String::from), answer.body.len())
         });
+        let passes = |path| call(path).once().is_ok_and(|it| it.status == 200);
+        let short = ["/streamed/50000", "/whole/50000"].map(passes);
         let seen = [call("/?it's").method("DELETE"), call("/").post("sent").method("GET")];
         assert_eq!(
-            json!([lengths, seen.map(|it| it.send().json(200))]),
+            json!([whole, short, seen.map(|it| it.send().json(200))]),
             json!([
-                [["40000", 40000], ["40000", 40000], null, null],
+                [["40000", 40000], ["40000", 40000]],
+                [false, false],
                 [["/?it's", null, ""], ["/", null, "sent"]]
             ]),
             "streaming: {streaming}"

@@ -38,7 +38,7 @@ fn a_tick_never_goes_to_fetch_and_a_stale_build_is_refused() {
     cluster.change(&["deploy", "--build"]);
     let status = wait_for("a tick", || {
         let records = cluster.control(0, "S/app/requests").send().json(200);
-        let ran = records["items"].as_array()?.iter().find(|it| it["outcome"] != "overloaded");
+        let ran = records["items"].as_array()?.iter().find(|it| it["outcome"] == "success");
         ran?["status"].as_u64()
     });
     assert_eq!(status, 503);
