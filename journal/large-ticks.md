@@ -53,7 +53,7 @@ The charge is forgotten once a tenant has no tick in line, so it does not cover 
 The other rules of the pace:
 
 - Nodes load the routes and the code for firings up to 10 s ahead.
-- A slow firing leaves the window after 25 ms, or after up to 250 ms on slow nodes.
+- A slow firing leaves the window after 25 ms, or after [up to 1 s](bugs/starved-cluster-loses-ticks.md) on slow nodes.
 - While commits are slow and other tenants are writing, a shard pauses for up to 50 ms between starts, unless that would make ticks miss their grace.
 - A tenant that holds eight times as many places as are still free has its further ticks put off. Each delay is as long as the tick is already late, but at least 250 ms, and at most a quarter of the grace that is left.
 

@@ -16,6 +16,7 @@ mod host_time;
 mod keyed;
 mod results;
 mod stream;
+mod successes;
 mod timeouts;
 
 use std::sync::Arc;
@@ -47,6 +48,8 @@ pub(crate) use self::keyed::{Keyed, in_progress};
 use self::results::LastWord;
 pub(crate) use self::results::{UncheckedResults, retry_result, withhold_overdue_results};
 pub(crate) use self::stream::StreamMessage;
+pub use self::successes::Success;
+pub(crate) use self::successes::Successes;
 use crate::config::{LEASE, max_elapsed, min_elapsed};
 use crate::event::RequestId;
 use crate::io::{Io, Signal};

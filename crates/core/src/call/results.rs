@@ -161,6 +161,9 @@ impl LastWord {
             let bytes = it.body.len() + it.headers.text_bytes();
             io.peers.responded(call.entry, arrival.tenant, bytes, io.now);
         }
+        if call.request.origin() == Origin::Job && call.entry != io.config.node {
+            io.successes.keep(call, &reply, io.now);
+        }
         let result = CallMessage::Result {
             id: call.request,
             reply,

@@ -15,7 +15,7 @@ use crate::event::{FencedReply, RequestId};
 use crate::jobs::{Dispatcher, Finished, Remains, Start, Term};
 use crate::shard::lease::Claim;
 use crate::shard::rpc::RpcCaller;
-use crate::wire::{Guard, Op, RpcId};
+use crate::wire::{CallMessage, Guard, Op, RpcId};
 
 /// The results in one RPC.
 const RECORDS_MAX: usize = 256;
@@ -124,6 +124,13 @@ impl Node {
             self.release_claims(claims);
         }
         let io = &mut self.io;
+        for ((entry, incarnation), successes) in
+            io.successes.tick(|it| io.peers.has_relay(it), io.now)
+        {
+            if io.peers.incarnation(entry) == Some(incarnation) {
+                io.send(entry, CallMessage::Successes(successes));
+            }
+        }
         if io.planted(Bug::AttemptWithoutClaim) {
             return;
         }

@@ -17,10 +17,11 @@ use crate::timed::Timed;
 const CALLS_MIN: usize = 2;
 const CALLS_MAX: usize = 32;
 /// A call leaves the window early, so that slow guests do not hold up other services. On busy nodes all calls are
-/// slow, and would then pile up, to be lost together with a node. So a call stays for this many usual overheads.
+/// slow, and would then pile up, to be lost together with a node. So a call stays for this many usual overheads
+/// and commits. Only calls that end show the first, and the second is what a guest waits for when it writes.
 const STAY_OVERHEADS: u32 = 4;
 const STAY_MIN: Duration = Duration::from_millis(25);
-const STAY_MAX: Duration = Duration::from_millis(250);
+const STAY_MAX: Duration = Duration::from_millis(1000);
 /// The latest call makes up one part in this many of the usual overhead.
 const OVERHEAD_PARTS: u32 = 8;
 /// A refusal shrinks the window by as much as this many calls that ran make it grow.
@@ -36,18 +37,20 @@ pub(super) struct Window {
     /// What recent calls took beyond their guests' time.
     overhead: Duration,
     claimed_at: Instant,
+    last_claim: Duration,
     quickest_claim: Duration,
     rests_until: Option<Instant>,
 }
 
 impl Default for Window {
     fn default() -> Window {
-        let (calls, overhead, claimed_at, rests_until) = Default::default();
+        let (calls, overhead, claimed_at, last_claim, rests_until) = Default::default();
         Window {
             calls,
             size: CALLS_MAX,
             overhead,
             claimed_at,
+            last_claim,
             quickest_claim: Duration::MAX,
             rests_until,
         }
@@ -78,7 +81,7 @@ impl Window {
         now: Instant,
     ) {
         let took = now - self.claimed_at;
-        self.quickest_claim = self.quickest_claim.min(took);
+        (self.last_claim, self.quickest_claim) = (took, self.quickest_claim.min(took));
         let rest = (took - self.quickest_claim).checked_sub(CLAIM_DELAY_MAX).and_then(rest);
         let has_time = REST_MAX * waiting.div_ceil(self.size) as u32 <= grace_left / 2;
         self.rests_until = rest.filter(|_| has_time).map(|it| now + it.min(REST_MAX));
@@ -96,7 +99,7 @@ impl Window {
     }
 
     pub fn enter(&mut self, id: RequestId, now: Instant) {
-        let stay = (STAY_OVERHEADS * self.overhead).clamp(STAY_MIN, STAY_MAX);
+        let stay = (STAY_OVERHEADS * (self.overhead + self.last_claim)).clamp(STAY_MIN, STAY_MAX);
         self.calls.insert(id, now + stay, ());
     }
 
@@ -112,6 +115,7 @@ impl Window {
 
     /// Slow guests tell nothing until they end, so each tick counts as a prompt call.
     pub fn tick(&mut self) {
+        self.last_claim = self.last_claim * (OVERHEAD_PARTS - 1) / OVERHEAD_PARTS;
         self.grow(Duration::ZERO);
     }
 
@@ -133,6 +137,18 @@ mod tests {
             window.claimed(|delay| is_shared.then_some(delay), left, Instant(0) + took);
         }
         window.claims_max() == 0
+    }
+
+    #[test]
+    fn calls_keep_their_places_for_longer_once_a_claim_was_slow() {
+        let has_room_after_100_ms = |claim_ms| {
+            let (mut window, now) =
+                (Window::default(), Instant(0) + Duration::from_millis(claim_ms));
+            window.claimed(|_| None, (0, Duration::ZERO), now);
+            (0..CALLS_MAX as u64).for_each(|it| window.enter(RequestId(it), now));
+            window.has_room(now + Duration::from_millis(100))
+        };
+        assert_eq!([1, 100].map(has_room_after_100_ms), [true, false]);
     }
 
     #[test]

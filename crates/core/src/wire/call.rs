@@ -9,7 +9,7 @@ use torpor_model::{Digest, Instant, Outcome, ServiceId};
 use torpor_state::Written;
 
 use super::{Lane, is_large};
-use crate::call::{BodyMessage, StreamMessage};
+use crate::call::{BodyMessage, StreamMessage, Success};
 use crate::event::RequestId;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -95,7 +95,10 @@ pub enum CallMessage {
     },
     /// Abandons these calls, and asks for the answer that follows.
     Recall(Vec<RequestId>),
-    Recalled(Vec<RequestId>),
+    /// With all attempts of the receiver that have lately succeeded.
+    Recalled(Vec<RequestId>, Vec<Success>),
+    /// The results of these attempts may have been lost with a link.
+    Successes(Vec<Success>),
     /// The sender dispatches this call once it has the answer that follows.
     Offer {
         id: RequestId,
@@ -115,7 +118,7 @@ impl CallMessage {
             }
             Self::Body(message) => message.lane(),
             Self::Stream { message, .. } => message.lane(),
-            Self::ReadAhead(_) => Lane::Log,
+            Self::ReadAhead(_) | Self::Successes(_) => Lane::Log,
             _ => Lane::Calls,
         }
     }

@@ -250,6 +250,7 @@ fn through_moves(world: &mut World, service: &ServiceId) -> Script {
 mod tests {
     use torpor_model::OutcomeKind;
     use torpor_model::tenant::Quota;
+    use torpor_state::map::NodeId;
 
     use super::*;
     use crate::clients::CallDraft;
@@ -389,27 +390,52 @@ mod tests {
         assert_eq!(world.clients.jobs.all[number].runs.len(), 2);
     }
 
-    /// The leader has no cell, and does not know yet that one of the other replicas is gone.
-    #[test]
-    fn a_job_does_not_lose_its_only_attempt_to_a_node_that_had_died() {
-        for victim in 0..2 {
-            let mut world = World::new(Plan::default(), Setup::calm(3), Dice::new(0), None);
+    /// So many jobs come due in a second that the leader's cells cannot take them all. `fault` gets the leader and
+    /// another replica. Returns how often each job has run.
+    fn runs_through(attempts: u32, fault: impl Fn(&mut World, [NodeId; 2])) -> Vec<usize> {
+        let runs = |other| {
+            let mut setup = Setup::calm(3);
+            setup.bounds.iter_mut().for_each(|it| (it.hosts, it.cells_per_host) = (1, 8));
+            let mut world = World::new(Plan::default(), setup, Dice::new(0), None);
             let service = deployed(&mut world).unwrap();
-            world.clients.jobs.settings.as_mut().unwrap().attempts = 1;
+            world.clients.jobs.settings.as_mut().unwrap().attempts = attempts;
             world.deploy(&service, None).unwrap();
             let leader = world.leader_of(world.shard_of(&service)).unwrap();
-            let victim = world.nodes().filter(|it| *it != leader).nth(victim).unwrap();
-            world.freeze(victim, secs(10), false);
-            world.hosts(leader).for_each(|host| world.kill_host(leader, host));
-            for _ in 0..10 {
-                let number = world.add_job(JobDraft::of(&service, "/echo"));
+            let other = world.nodes().filter(|it| *it != leader).nth(other).unwrap();
+            for _ in 0..12 {
+                let draft = JobDraft { delay: secs(1), ..JobDraft::of(&service, "/sleep/1000") };
+                let number = world.add_job(draft);
                 world.send_job(leader, number, true, Box::new(|_, _| {}));
             }
-            world.run_for(secs(12));
+            fault(&mut world, [leader, other]);
+            world.run_for(secs(22));
             world.audit_jobs().unwrap();
-            let runs = Vec::from_iter(world.clients.jobs.all.iter().map(|it| it.runs.len()));
-            assert_eq!(runs, [1; 10]);
-        }
+            Vec::from_iter(world.clients.jobs.all.iter().map(|it| it.runs.len()))
+        };
+        (0..2).flat_map(runs).collect()
+    }
+
+    #[test]
+    fn a_job_does_not_lose_its_only_attempt_to_a_node_that_had_died() {
+        let runs = runs_through(1, |world, [_, other]| {
+            world.run_for(ms(990));
+            let (from, to) = world.nodes().partition(|node| *node == other);
+            world.raise(Barrier { from, to, both_ways: true, lane: None, holds: false }, secs(20));
+        });
+        assert_eq!(runs, [1; 24]);
+    }
+
+    #[test]
+    fn a_success_is_not_lost_with_a_link() {
+        let runs = runs_through(2, |world, [leader, other]| {
+            world.run_for(ms(1990));
+            let (from, to) = ([leader].into(), [other].into());
+            world.break_links(
+                Barrier { from, to, both_ways: true, lane: None, holds: true },
+                secs(6),
+            );
+        });
+        assert_eq!(runs, [1; 24]);
     }
 
     fn deployed(world: &mut World) -> Script<ServiceId> {

@@ -51,6 +51,14 @@ pub fn play(world: &mut World) -> Script {
     all_succeed(tick(world, &services, SLOW, ms(0), |_, _| {})?)?;
     few_are_lost(world, "of a backlog", |it| tick(it, &services, QUICK, early, kill))?;
     few_are_lost(world, "among refusals", |it| tick(it, &services, SLOW, later, kill))?;
+    let silence = |world: &mut World, leader| {
+        let replicas = world.map.replicas(shard).to_vec();
+        let holder = replicas.into_iter().find(|it| *it != leader).expect("it has three");
+        world.freeze(holder, secs(10), false)
+    };
+    let lost = tick(world, &services, QUICK, early, silence)?.into_iter().filter(|it| !it.has_run);
+    measure(world, "ticks lost with a holder", lost.count() as u64, LOST_MAX as u64 / 2)
+        .map_err(|it| failure("TicksLost", it.detail))?;
     all_succeed(tick(world, &services, SLOW, later, |it, node| {
         _ = it.restart_gently(node, restart)
     })?)?;

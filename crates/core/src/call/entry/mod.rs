@@ -219,7 +219,7 @@ impl Entry {
 
     /// A firing comes directly here, because its scheduler has bounded and placed it.
     pub fn dispatch(&mut self, client: Client, call: Call, holder: NodeId, io: &mut Io) {
-        match holder != io.config.node && call.kind.is_attempt() {
+        match holder != io.config.node && call.kind.is_background() {
             true => self.offer(client, call, holder, io),
             false => self.send_call(client, call, holder, io),
         }

@@ -1,7 +1,7 @@
-//! An attempt is *offered* to another node before it is dispatched there.
+//! An attempt or a firing is *offered* to another node before it is dispatched there.
 //!
-//! A call that is dispatched to a node which has just died cannot be told from one that ran there, and its job would
-//! lose an attempt. Nobody waits for it, so it can afford the round trip.
+//! A call that is dispatched to a node which has just died or stalled cannot be told from one that ran there. A tick
+//! would be lost, and a job would lose an attempt. No client waits for these, so they can afford the round trip.
 
 use torpor_model::call::Call;
 use torpor_model::{Code, Instant};

@@ -6,6 +6,7 @@
 use torpor_state::map::NodeId;
 
 use super::Entry;
+use crate::call::Success;
 use crate::config::{LEASE, max_elapsed};
 use crate::event::{Effect, RequestId};
 use crate::io::Io;
@@ -40,6 +41,17 @@ impl Entry {
     pub fn end_recalls(&mut self, holder: NodeId, io: &mut Io) {
         for id in self.recalls.remove(&holder).unwrap_or_default() {
             self.dropped(id, io);
+        }
+    }
+
+    /// These attempts have done their work, whatever has become of their results and their leases.
+    pub fn succeeded(&mut self, holder: NodeId, successes: Vec<Success>, io: &mut Io) {
+        for success in successes {
+            if self.dispatched.get(success.id).is_some_and(|it| it.holder == holder)
+                && let Some(dispatched) = self.take(success.id)
+            {
+                dispatched.client.reply_confirmed(success.reply(), io);
+            }
         }
     }
 

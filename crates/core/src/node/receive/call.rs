@@ -120,9 +120,14 @@ impl Node {
             CallMessage::Disown { id } => self.entry.dropped(id, io),
             CallMessage::Recall(ids) => {
                 ids.iter().for_each(|id| self.abandon(call_id(*id)));
-                self.io.send(from, CallMessage::Recalled(ids));
+                let successes = self.io.successes.of((from, incarnation));
+                self.io.send(from, CallMessage::Recalled(ids, successes));
             }
-            CallMessage::Recalled(ids) => ids.into_iter().for_each(|id| self.entry.dropped(id, io)),
+            CallMessage::Recalled(ids, successes) => {
+                self.entry.succeeded(from, successes, io);
+                ids.into_iter().for_each(|id| self.entry.dropped(id, io))
+            }
+            CallMessage::Successes(successes) => self.entry.succeeded(from, successes, io),
             CallMessage::Offer { id } => io.send(from, CallMessage::OfferTaken { id }),
             CallMessage::OfferTaken { id } => self.entry.offer_taken(from, id, io),
             CallMessage::ReadAhead(soon) => self.resolver.read_ahead(soon, io),
@@ -199,6 +204,7 @@ impl Node {
     /// Ends the calls between this node and a peer, whose messages may never arrive.
     pub(in crate::node) fn end_calls_with(&mut self, peer: NodeId) {
         self.entry.holder_lost(peer, &mut self.io);
+        self.io.successes.doubt(peer);
         for sequel in self.io.bodies.part_with(peer, &mut self.io.peers, self.io.now) {
             self.fail_body(sequel);
         }

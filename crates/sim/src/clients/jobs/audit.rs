@@ -65,6 +65,7 @@ impl World {
             self.deploy(service, None)?;
         }
         let (mut last, mut changed_at) = (Listing::new(), self.now);
+        let (began, mut excused) = (self.now, Duration::ZERO);
         let patience = RECOVERY + self.setup.workload.timeout;
         loop {
             let Some(listing) = self.list_jobs(service)? else { return Ok(None) };
@@ -88,11 +89,12 @@ impl World {
                         .map(|it| (it.id, it.attempts - u32::from(it.state == JobState::Running))),
                 )
             };
-            if progress(&listing) != progress(&last)
-                || first.due_unix_ms > now_ms
-                || self.waits_at_a_tiny_entry(service, patience)
-            {
+            if progress(&listing) != progress(&last) || first.due_unix_ms > now_ms {
                 changed_at = self.now;
+            } else if self.waits_at_a_tiny_entry(service, patience)
+                && excused < self.taken_by_others(service, began)
+            {
+                (excused, changed_at) = (excused + (self.now - changed_at), self.now);
             } else if self.now > changed_at + patience {
                 return Err(failure("JobStuck", format_args!("{service} still has {first:?}")));
             }
@@ -119,6 +121,13 @@ impl World {
         let others = jobs.all.iter().filter(|it| it.draft.service != *service);
         jobs.refused_by_entry.get(service).is_some_and(|at| self.now - *at < RETRIED_WITHIN)
             && others.filter_map(|it| it.runs.last()).any(|it| self.now - it.start < patience)
+    }
+
+    /// The most that other services' guests have cost it, of those that started `since`. Each can make it pause once.
+    fn taken_by_others(&self, service: &ServiceId, since: Instant) -> Duration {
+        let others = self.clients.jobs.all.iter().filter(|it| it.draft.service != *service);
+        let runs = others.flat_map(|it| &it.runs).filter(|it| it.start >= since);
+        runs.map(|it| it.wake + it.lasts + RETRIED_WITHIN).sum()
     }
 
     pub fn has_a_clock_jumped(&self) -> bool {
