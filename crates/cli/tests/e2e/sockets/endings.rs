@@ -125,7 +125,14 @@ fn a_node_that_misses_a_delete_and_the_next_deploy_still_closes_the_old_connecti
     ];
     changes.iter().for_each(|it| wait_until("the change", || it.send().status < 300));
     signal(cluster.pid(2), Signal::CONT);
-    clients.iter_mut().for_each(|it| assert_eq!(it.next(), Err(1001)));
+    for client in &mut clients {
+        // Pings would keep a plain read waiting for ever.
+        let code = crate::harness::wait_for("its close", || match client.0.read().unwrap() {
+            Message::Close(frame) => frame.map(|it| u16::from(it.code)),
+            _ => None,
+        });
+        assert_eq!(code, 1001);
+    }
 }
 
 fn assert_spread(clients: Vec<Client>) {
