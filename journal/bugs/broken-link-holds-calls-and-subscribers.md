@@ -16,6 +16,8 @@ While a relay carries a peer's envelopes, dropped ones end no session, and a ref
 A stall is no longer a matter of time. It is proved by the peer's echo of a later stamp, which comes by another way. So neither distance nor a frozen node counts against a link.
 Counting the ticks with an answer, as before, would not do for a long probation: at a round trip near a multiple of a tick, jitter leaves some ticks empty.
 
+**What failed.** Longer detours hid a lossy node's late envelopes, so it was found sick too late in one fresh seed of 30. The link's tests are now timed too.
+
 **Cost.** Two small envelopes every 400 ms between two pool mates whose only calls are long ones. A link that keeps stalling takes no calls, even if it could have carried some.
 
 **Test.** The scenario `broken-links` has all four, and each of its first twelve seeds failed before. The planted bugs are `DropsEndSessions`, `UntestedLink` and `NoLinkProbation`.

@@ -1,6 +1,7 @@
 //! An operator who joins, drains and removes nodes, and the machines that come and go with that.
 
 use std::cmp::Ordering;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -174,7 +175,17 @@ impl World {
         let has_three_zones = !zones.contains(&0);
         // Five replicas leave no zone with half only if two zones have two members.
         let is_lopsided = has_three_zones && zones.iter().filter(|it| **it > 1).count() < 2;
-        let replicas_min = if is_lopsided { 3 } else { active.len().min(5) };
+        // With fewer zones, no machine of three may have half.
+        let mut machines = BTreeMap::<_, usize>::new();
+        active
+            .iter()
+            .for_each(|it| *machines.entry(self.setup.topology.machine_of(*it)).or_default() += 1);
+        let fits_five = machines.values().map(|nodes| 2.min(*nodes)).sum::<usize>() >= 5;
+        let replicas_min = match machines.len() {
+            _ if is_lopsided => 3,
+            count @ 3.. if !has_three_zones && !fits_five => count,
+            _ => active.len().min(5),
+        };
         for shard in map.all() {
             let (replicas, count) = (&shard.replicas, shard.replicas.len());
             let in_zone = |zone| replicas.iter().filter(|node| node.0 % 3 == zone).count();

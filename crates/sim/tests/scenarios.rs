@@ -72,6 +72,8 @@ fn seeds_that_once_failed_hold() {
         (Scenario::HiddenPause, 3587425),
         (Scenario::QuietPairs, 827792867),
         (Scenario::Random, 72005069),
+        (Scenario::Random, 1804),
+        (Scenario::Random, 2804),
     ] {
         let report = run(&Plan { scenario, seed, ..Plan::default() }, None).unwrap();
         assert!(report.held(), "{report}");
@@ -86,6 +88,13 @@ fn scenarios_with_one_pause_hold_with_trust_clock_too() {
         let report = run(&Plan { scenario, seed: 6, ..Plan::default() }, None).unwrap();
         assert!(report.held() && !report.reached.contains_key("fault: HiddenPause"), "{report}");
     }
+}
+
+#[test]
+fn distant_survivors_elect_a_leader_and_outlive_the_last() {
+    let plan = Plan { scenario: Scenario::DeadMinority, nodes: Some(3), ..Plan::default() };
+    let summary = sweep_of(plan, 60, 0);
+    assert!(summary.held(), "{summary}");
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use torpor_core::config::Bounds;
 use torpor_core::telemetry::note::Note;
 use torpor_model::api::Change;
 use torpor_model::{Code, Generation, ServiceId};
@@ -34,8 +35,15 @@ pub fn sometimes(setup: Setup, seed: u64) -> Setup {
     }
 }
 
-pub fn drawn(setup: Setup, dice: &mut Dice) -> Setup {
-    Setup { topology: Topology::draw(dice), ..setup }
+pub fn drawn(mut setup: Setup, dice: &mut Dice) -> Setup {
+    setup.topology = Topology::draw(dice);
+    // An upload takes several round trips, which a hasty collection would never wait for.
+    let slower = 10 * setup.topology.longest_round_trip();
+    for Bounds { collection, .. } in &mut setup.bounds {
+        collection.wait += slower;
+        collection.retention.unused += slower;
+    }
+    setup
 }
 
 /// A machine dies amid firings and a call with a key, and stays dead.
@@ -55,7 +63,9 @@ pub fn dead_minority(world: &mut World) -> Script {
     world.call_until_success(victim, &service)?;
     world.call(victim, keyed.clone(), Box::new(|_, _| {}));
     world.run_for(secs(4));
-    world.nodes_beside(victim).for_each(|node| world.stop(node, secs(600)));
+    // Only a dead process refuses connections, which hastens an election.
+    let die = world.dice.pick(&[World::stop, World::cut_power]);
+    world.nodes_beside(victim).for_each(|node| die(world, node, secs(600)));
 
     let bound = CHANGES_WITHIN + ROUND_TRIPS * world.setup.topology.longest_round_trip();
     acknowledges_within(world, entry, &service, bound)?;

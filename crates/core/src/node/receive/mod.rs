@@ -16,7 +16,9 @@ use crate::wire::{Envelope, Lane, LeaderMessage, Message};
 
 impl Node {
     pub(super) fn open(&mut self, from: NodeId, envelope: Envelope) {
-        if envelope.lane == Lane::Control
+        // On a detour, only its tests show how the link is.
+        let timed = if self.io.peers.has_relay(from) { Lane::Calls } else { Lane::Control };
+        if [Lane::Control, timed].contains(&envelope.lane)
             && let Some(late) = self.io.peers.lateness_of(from, envelope.sent, self.io.now)
         {
             self.health.links.hear(from, late);

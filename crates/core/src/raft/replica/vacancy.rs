@@ -14,6 +14,7 @@ use torpor_state::disk::LogPosition;
 use torpor_state::map::NodeId;
 
 use super::Replica;
+use crate::config::TICK;
 use crate::io::Io;
 use crate::raft::node_of;
 
@@ -79,8 +80,11 @@ impl Replica {
     pub(super) fn hear_candidate(&mut self, request: &Message, io: &Io) {
         let (own, theirs) =
             (self.last(), LogPosition { term: request.log_term, index: request.index });
-        let Some(vacancy) = self.open_vacancy(io.now) else { return };
-        let is_earlier = vacancy.place(node_of(request.from)) < vacancy.place(io.config.node);
+        let rival = node_of(request.from);
+        let Some(vacancy) = self.open_vacancy(io.now) else {
+            return self.give_way_to_far(rival, theirs, io);
+        };
+        let is_earlier = vacancy.place(rival) < vacancy.place(io.config.node);
         if theirs >= own {
             vacancy.stands_at = vacancy.stands_at.max(io.now + vacancy.round());
         }
@@ -90,6 +94,18 @@ impl Replica {
                 self.raft.raft.become_follower(self.term(), INVALID_ID)
             }
             _ => self.raft.raft.leader_id = INVALID_ID,
+        }
+    }
+
+    /// Ranks keep other candidates a tick apart. Two that are further from each other would both get their pre-votes,
+    /// and split the votes in every term.
+    fn give_way_to_far(&mut self, rival: NodeId, theirs: LogPosition, io: &Io) {
+        let rank = |node| io.config.map.replicas(self.group).iter().position(|it| *it == node);
+        if self.raft.raft.state == StateRole::PreCandidate
+            && io.peers.transit_max(rival).is_some_and(|it| it >= TICK / 2)
+            && (theirs, rank(io.config.node)) > (self.last(), rank(rival))
+        {
+            self.raft.raft.become_follower(self.term(), INVALID_ID);
         }
     }
 }
