@@ -18,6 +18,9 @@ Counting the ticks with an answer, as before, would not do for a long probation:
 
 **What failed.** Longer detours hid a lossy node's late envelopes, so it was found sick too late in one fresh seed of 30. The link's tests are now timed too.
 
+**Open.** The last row is fixed only in the simulator. On three real nodes, in one run, a link with 30% of loss was reported after 22 s. Of 1,531 calls 430 took over 500 ms, some of them after the report, and the slowest 3 s.
+By reading, stalls are counted only during a detour, a link in doubt seeks no relay for the log's lane, and each end returns to the link by itself.
+
 **Cost.** Two small envelopes every 400 ms between two pool mates whose only calls are long ones. A link that keeps stalling takes no calls, even if it could have carried some.
 
 **Test.** The scenario `broken-links` has all four, and each of its first twelve seeds failed before. The planted bugs are `DropsEndSessions`, `UntestedLink` and `NoLinkProbation`.

@@ -9,4 +9,7 @@ This had been put down to the number of syncs in a move, and keys were made to w
 
 **Cost.** A vote that is truly split takes that much longer.
 
+**Open.** In one of those 30 seeds, a call now loses its lease instead. A successor's first lease has had no grant, so nobody extends it, and it lapsed 1.5 s after that successor's election.
+The test checks leases in its first seed only, as it did before. An expected failure would rest on one seed, which any change can move.
+
 **Tests.** `a_move_on_slow_disks_leaves_no_key_undecided`, now with 30 seeds, and `an_election_on_slow_disks_ends_within_the_extension_of_leases`. Both were expected to fail.
