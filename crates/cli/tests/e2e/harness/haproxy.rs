@@ -64,7 +64,11 @@ impl Haproxy {
             "maxconn 256\nnbthread 2\nzero-warning\nquiet\nstats socket {}",
             file.with_extension("stats").display()
         );
-        fs::write(&file, text.replace("maxconn 8192", &global)).unwrap();
+        let most = text.lines().find_map(|it| it.trim().strip_prefix("maxconn ")).unwrap();
+        let text = text
+            .replace(&format!("neg,add({most})"), "neg,add(256)")
+            .replace(&format!("maxconn {most}"), &global);
+        fs::write(&file, text).unwrap();
         let (process, sockets) = (spawn(&file, [&plain, &tls]), [plain, tls]);
         let (plain, tls) = (plain_at.to_string(), tls_at.to_string());
         let haproxy = Haproxy { process, plain, tls, file, sockets };

@@ -16,6 +16,10 @@ use super::domains::List;
 
 /// One connection carries any number of calls, so a few are reason enough for a further node.
 const CONNECTIONS_PER_NODE_MIN: u64 = 4;
+/// Each takes one of the 28,232 ports that Linux has for one destination.
+const CONNECTIONS_PER_NODE: u64 = 24 << 10;
+/// A tenant is refused once it holds so many times the connections that are still free.
+const SHARE_PER_FREE: u64 = 7;
 const RANDOM_STEPS: u64 = 1 << 16;
 /// The variables that each good check sets for its node. Its *bar* is the delay beyond which a home's calls come to it.
 const PASSED: &str = "passed";
@@ -36,6 +40,8 @@ struct Door {
     /// Lines that come before its choice of a backend.
     exceptions: &'static str,
     host: &'static str,
+    /// How it turns a client away.
+    refusal: &'static str,
     per_node_min: u64,
 }
 
@@ -48,6 +54,7 @@ const TLS: Door = Door {
     tcp-request content accept unless { req.ssl_hello_type 1 }\n",
     exceptions: "",
     host: "req.ssl_sni",
+    refusal: "reject",
     per_node_min: CONNECTIONS_PER_NODE_MIN,
 };
 
@@ -68,17 +75,23 @@ const PLAIN: Door = Door {
     use_backend tls-any if !http
     use_backend successor if { stopping }\n",
     host: "req.hdr(host)",
+    refusal: "deny status 503 content-type text/plain string \"too many connections\" hdr retry-after 1 hdr connection close",
     per_node_min: CALLS_PER_NODE_MIN,
 };
 
 /// The ranges of each set of holders, each with its positions.
 type Sets<'a> = BTreeMap<BTreeSet<&'a Name>, Vec<(String, &'a RoutedRange)>>;
 
+/// HAProxy needs two files for each, some for itself, and does not start if it may not open them.
+fn connections_max(members: usize, files_max: u64) -> u64 {
+    (members as u64 * CONNECTIONS_PER_NODE).min(files_max / 16 * 7)
+}
+
 pub(super) fn configuration(
     map: &RoutingMap,
     servers: &[Server],
     domains: Option<&List>,
-    ipv6: bool,
+    (ipv6, files_max): (bool, u64),
 ) -> String {
     let mut sets = Sets::new();
     let ends = map.ranges.iter().skip(1).map(|next| next.start - 1).chain([u32::MAX]);
@@ -86,7 +99,8 @@ pub(super) fn configuration(
         let holders = range.holders.iter().chain([&range.home]).collect();
         sets.entry(holders).or_default().push((format!("{}:{last}", range.start), range));
     }
-    let mut text = String::from(include_str!("haproxy.cfg"));
+    let connections = connections_max(servers.len(), files_max);
+    let mut text = include_str!("haproxy.cfg").replace("CONNECTIONS", &connections.to_string());
     for Server { name, control, .. } in servers {
         let [passed, delay, bar] = [PASSED, DELAY, BAR].map(|it| variable(it, name));
         text += &format!(
@@ -103,7 +117,7 @@ backend readiness-{name} from readiness
         );
     }
     for door in [TLS, PLAIN] {
-        text += &door.frontend(&sets, servers, domains, ipv6);
+        text += &door.frontend(&sets, servers, domains, (ipv6, connections));
         text += &door.backends(&sets, servers);
     }
     text
@@ -119,9 +133,10 @@ impl Door {
         sets: &Sets,
         servers: &[Server],
         domains: Option<&List>,
-        ipv6: bool,
+        (ipv6, connections): (bool, u64),
     ) -> String {
-        let Door { name, port, rule, connection, first, exceptions, host, per_node_min } = self;
+        let Door { name, port, rule, connection, first, exceptions, host, refusal, per_node_min } =
+            self;
         let ipv6 = if ipv6 { format!("    bind [::]:{port} v6only\n") } else { String::new() };
         // With the digest, a new list makes a new configuration.
         let domains = domains.map_or(String::new(), |List { path, digest }| {
@@ -141,6 +156,11 @@ frontend {name} from {name}
 {ipv6}    {rule} set-var(txn.host) {host},lower
 {domains}    # SERVICE--TENANT.DOMAIN goes where SERVICE.TENANT.DOMAIN does.
     {rule} set-var(txn.host) var(txn.host),regsub(--,.) if {{ var(txn.host),field(1,.) -m sub -- -- }}
+    # A full process accepts nothing, so no tenant may fill it.
+    {rule} track-sc2 var(txn.host),field(2,.) table tenants
+    {rule} set-var(txn.share) fe_conn(tls)
+    {rule} set-var(txn.share) fe_conn(plain),add(txn.share),neg,add({connections}),mul({SHARE_PER_FREE})
+    {rule} {refusal} if {{ sc2_conn_cur,sub(txn.share) -m int gt 0 }}
     # The position is the upper half of the hash. HAProxy's integers are signed.
     {rule} set-var-fmt(txn.service) %[var(txn.host),field(2,.)]%%00%[var(txn.host),field(1,.)]%%00 if {{ var(txn.host) -m sub . }}
     {rule} set-var(txn.position) var(txn.service),url_dec,xxh3,and(-{POSITIONS}),div({POSITIONS}),and({last})
@@ -237,7 +257,12 @@ mod tests {
             let start = (POSITIONS * index / 3) as u32;
             ranges.push(RoutedRange { start, home: name.clone(), holders: names.to_vec() });
         }
-        let text = configuration(&RoutingMap { members: Vec::new(), ranges }, &servers, None, true);
+        let text = configuration(
+            &RoutingMap { members: Vec::new(), ranges },
+            &servers,
+            None,
+            (true, u64::MAX),
+        );
         let shipped = include_str!("../../../../../../deploy/haproxy.cfg");
         assert!(text == shipped, "deploy/haproxy.cfg should be:\n{text}");
     }

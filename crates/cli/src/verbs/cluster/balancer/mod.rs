@@ -7,6 +7,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
 use http::uri::Authority;
+use rustix::process::{Resource, getrlimit};
 use torpor_model::Name;
 use torpor_model::routing::{RoutedMember, RoutingMap};
 
@@ -67,10 +68,14 @@ pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()
         Some(path) => Some(domains::List::refresh(path, &client).await?),
         None => None,
     };
+    let files_max = getrlimit(Resource::Nofile).maximum.unwrap_or(u64::MAX);
     let text = match arguments.product {
-        Product::Haproxy => {
-            haproxy::configuration(&map, &servers, domains.as_ref(), !arguments.no_ipv6)
-        }
+        Product::Haproxy => haproxy::configuration(
+            &map,
+            &servers,
+            domains.as_ref(),
+            (!arguments.no_ipv6, files_max),
+        ),
     };
     output::result(settings.json, &serde_json::json!({ "configuration": text }), &text)
 }
