@@ -101,9 +101,14 @@ impl EarlyRefusals {
         let is_dropped =
             was_unfinished || (self.last_passed < stream && stream <= self.last_stream);
         if is_dropped && frame.kind() == DATA {
-            self.dropped_bytes += frame.length();
+            self.refund(frame);
         }
         is_dropped
+    }
+
+    /// For data that `h2` does not get.
+    pub fn refund(&mut self, data: Header) {
+        self.dropped_bytes += data.length();
     }
 
     /// For each head that is not dropped, with its `plain` fields. Says whether it was refused.

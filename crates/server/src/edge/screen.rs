@@ -33,6 +33,7 @@ const HEAD_FRAMES_MAX: usize = COMPRESSED_BYTES_MAX / HEADER_BYTES;
 /// A field in `h2`'s map, beside its text.
 const PARSED_FIELD_BYTES: usize = 80;
 const PING_BYTES: usize = 8;
+const WINDOW_UPDATE_BYTES: usize = 4;
 const PRIORITY: u8 = 0x20;
 const PRIORITY_BYTES: usize = 5;
 /// A block with a field that HTTP/2 forbids. `h2` resets its stream, in whatever state that is.
@@ -187,6 +188,11 @@ impl Screen {
                 Way::Studied(payload) if frame.kind() == PING => {
                     put_frame(PING, ACK, 0, &payload, &mut self.to_client)
                 }
+                // `h2` would end the connection for an update of nothing.
+                Way::Studied(payload) if frame.stream() > 0 => match payload[..] {
+                    [0 | 0x80, 0, 0, 0] => self.abandon(frame.stream()),
+                    _ => put_frame(WINDOW_UPDATE, 0, frame.stream(), &payload, &mut self.output),
+                },
                 // `h2` ends the connection at the first that it finds invalid, with the right code.
                 Way::Studied(payload) if self.refusals.window.grow(&payload).is_none() => {
                     for update in [&payload[..], &i32::MAX.to_be_bytes(), &i32::MAX.to_be_bytes()] {
@@ -224,6 +230,10 @@ impl Screen {
             PING => !frame.has(ACK) && frame.length() == PING_BYTES,
             kind => kind == WINDOW_UPDATE,
         };
+        let (stream, has_begun) = (frame.stream(), self.refusals.has_seen(frame.stream()));
+        // `h2` ignores the frames of a stream that it has reset itself.
+        let has_ended =
+            has_begun && !self.uploads.contains(&stream) && !self.small_frames.is_reset(stream);
         if frame.kind() == RESET || (frame.kind() == DATA && frame.has(END_STREAM)) {
             self.uploads.remove(&frame.stream());
         }
@@ -235,6 +245,14 @@ impl Screen {
             CONTINUATION => return None,
             _ if fits && is_studied && frame.stream() == 0 => self.way = Way::Studied(Vec::new()),
             _ if fits && self.refusals.drops(frame) => self.way = Way::Dropped,
+            WINDOW_UPDATE if has_begun && frame.length() == WINDOW_UPDATE_BYTES => {
+                self.way = Way::Studied(Vec::new())
+            }
+            DATA if fits && has_ended => {
+                self.abandon(stream);
+                self.refusals.refund(frame);
+                self.way = Way::Dropped
+            }
             DATA if fits && self.small_frames.wants(frame) => {
                 self.way = Way::Joined(frame.stream())
             }
@@ -251,7 +269,9 @@ impl Screen {
     /// Has `h2` reset the stream before it gets the last bytes, so that they complete no body.
     fn abandon(&mut self, stream: u32) {
         put_frame(HEADERS, END_HEADERS, stream, MALFORMED, &mut self.output);
-        self.small_frames.end_stream(stream, &mut self.output);
+        if self.small_frames.has_bytes(stream) {
+            self.small_frames.end_stream(stream, &mut self.output);
+        }
     }
 
     fn finish(&mut self, head: Head, allowance: &mut Allowance, judge: Judge) -> Option<()> {
@@ -264,6 +284,9 @@ impl Screen {
             return Some(());
         }
         let is_awaited = self.uploads.remove(&stream);
+        // `h2` would drop such trailers, or such fields of them, in silence.
+        fields.is_malformed |=
+            is_awaited && (fields.has_pseudo || fields.list_bytes >= HEADER_LIST_BYTES_MAX);
         // These are trailers.
         if self.small_frames.has(stream) {
             match head.first.has(END_STREAM) && !fields.is_malformed {
@@ -342,12 +365,14 @@ struct Fields {
     /// A bit for each pseudo-header that can no longer come.
     closed: u8,
     has_method: bool,
+    has_pseudo: bool,
     is_malformed: bool,
 }
 
 impl Fields {
     fn add(&mut self, name: &[u8], value: &[u8]) {
         self.has_method |= name == b":method";
+        self.has_pseudo |= name.starts_with(b":");
         self.list_bytes += name.len() + value.len() + FIELD_OVERHEAD_BYTES;
         if self.list_bytes < HEADER_LIST_BYTES_MAX && !self.is_malformed {
             self.is_malformed = !self.admit(name, value);

@@ -50,6 +50,10 @@ impl SmallFrames {
         self.0.get(&stream).is_some_and(|it| !it.bytes.is_empty())
     }
 
+    pub fn is_reset(&self, stream: u32) -> bool {
+        self.0.get(&stream).is_some_and(|it| it.is_reset)
+    }
+
     pub fn wants(&self, data: Header) -> bool {
         self.has(data.stream()) || (data.length() < LARGE_BYTES && !data.has(END_STREAM))
     }

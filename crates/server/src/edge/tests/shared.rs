@@ -224,6 +224,38 @@ async fn faulty_trailers_fail_only_their_request() {
 }
 
 #[tokio::test]
+async fn a_frame_that_its_stream_may_not_have_fails_only_that_stream() {
+    let mut proxy = Proxy::start().await;
+    let trailers = |stream, name: &[u8], bytes| {
+        head(stream, END_STREAM, &block(&[(name, &vec![b'/'; bytes])]), 16 << 10)
+    };
+    let late = |stream| frame(DATA, END_STREAM, stream, b"late");
+    let faults: [&dyn Fn(u32) -> Vec<u8>; 6] = [
+        &|stream| [trailers(stream, b"x", 1), late(stream)].concat(),
+        &|stream| [late(stream), late(stream), late(stream)].concat(),
+        &|stream| [frame(WINDOW_UPDATE, 0, stream, &[0; 4]), late(stream)].concat(),
+        &|stream| trailers(stream, b":path", 1),
+        &|stream| trailers(stream, b"x", 100_000),
+        &|stream| [frame(RESET, 0, stream, &CANCEL), late(stream)].concat(),
+    ];
+    for (number, fault) in faults.iter().enumerate() {
+        for bytes in [4, 1000] {
+            let stream = proxy.next_stream();
+            let (head, body) = (block(&POST), frame(DATA, 0, stream, &vec![0; bytes]));
+            proxy
+                .send(&[frame(HEADERS, END_HEADERS, stream, &head), body, fault(stream)].concat())
+                .await;
+            // No reset answers the client's own.
+            if number < 5 {
+                assert_eq!(proxy.end_of(stream).await, End::Reset, "{number} after {bytes}");
+            }
+            assert_eq!(proxy.ask(&head).await, got(1), "{number} after {bytes}");
+        }
+    }
+    proxy.finish().await;
+}
+
+#[tokio::test]
 async fn odd_requests_do_not_add_up_over_a_connections_life() {
     let mut proxy = Proxy::start().await;
     for _ in 0..3000 {
