@@ -6,7 +6,9 @@ use bytes::Bytes;
 use torpor_model::channel::Closure;
 
 /// The connection has broken without a close frame.
-pub const DISCONNECT: Bytes = Bytes::from_static(b"DISCONNECT\r\n");
+pub(crate) const DISCONNECT: Bytes = Bytes::from_static(b"DISCONNECT\r\n");
+/// Of a kind and a length, with room for leading zeros.
+const LINE_BYTES_MAX: usize = 64;
 
 /// For a guest.
 #[derive(Default)]
@@ -19,8 +21,10 @@ impl Events {
         self.0.extend_from_slice(b"\r\n");
     }
 
-    pub fn push_close(&mut self, closure: &Closure) {
-        self.push("CLOSE", &crate::frames::close_content(closure));
+    pub(crate) fn close(closure: &Closure) -> Bytes {
+        let mut events = Events::default();
+        events.push("CLOSE", &crate::frames::close_content(closure));
+        events.into_body()
     }
 
     pub fn len(&self) -> usize {
@@ -38,7 +42,7 @@ impl Events {
 
 /// Takes a guest's next event: its kind and its content. None if it is malformed.
 pub(crate) fn take<'a>(body: &mut &'a [u8]) -> Option<(&'a str, &'a [u8])> {
-    let end = body.windows(2).position(|pair| pair == b"\r\n")?;
+    let end = body.windows(2).take(LINE_BYTES_MAX).position(|pair| pair == b"\r\n")?;
     let (line, rest) = (str::from_utf8(&body[..end]).ok()?, &body[end + 2..]);
     let Some((kind, length)) = line.split_once(' ') else {
         *body = rest;

@@ -22,7 +22,9 @@ pub fn accept_key(key: &[u8]) -> Option<String> {
 
 pub fn encode(action: &Action, to: &mut Vec<u8>) {
     match action {
-        Action::Text(content) => put(OpCode::Data(Data::Text), content, to),
+        Action::Text(content) | Action::Event(content) => {
+            put(OpCode::Data(Data::Text), content, to)
+        }
         Action::Binary(content) => put(OpCode::Data(Data::Binary), content, to),
         Action::Ping(content) => put(OpCode::Control(Control::Ping), content, to),
         Action::Pong(content) => put(OpCode::Control(Control::Pong), content, to),

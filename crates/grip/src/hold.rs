@@ -1,11 +1,15 @@
 //! The headers with which a guest has its node hold a response open.
 
+use std::io::Read;
+
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
+use bytes::Bytes;
+use flate2::bufread::{MultiGzDecoder, ZlibDecoder};
 use torpor_model::call::Headers;
-use torpor_model::channel::{Channel, SUBSCRIPTIONS_MAX};
+use torpor_model::channel::{Channel, MESSAGE_BYTES_MAX, SUBSCRIPTIONS_MAX};
 
-use crate::{KeepAlive, split, with_parameters};
+use crate::{KeepAlive, encoding, split, with_parameters};
 
 pub const HOLD: &str = "grip-hold";
 /// Clients of an event stream skip it.
@@ -29,8 +33,9 @@ impl Hold {
         let mut channels = Vec::new();
         for line in headers.get_all("grip-channel") {
             let line = str::from_utf8(line).or(Err("Grip-Channel must be UTF-8"))?;
-            for (name, parameters) in split(line, ',').map(with_parameters) {
-                if parameters.iter().any(|(name, _)| *name == "filter") {
+            for value in split(line, ',').take(SUBSCRIPTIONS_MAX + 1) {
+                let (name, mut parameters) = with_parameters(value);
+                if parameters.any(|(name, _)| name == "filter") {
                     return Err("subscriptions have no filters".into());
                 }
                 channels.push(name.parse().or(Err("a channel needs a name of 1 to 255 bytes"))?);
@@ -56,11 +61,31 @@ impl Hold {
     }
 }
 
+/// The body of a held response as plain bytes, since what is published follows it so. A framework's middleware may
+/// have compressed it, knowing nothing of the hold.
+pub fn plain_start(headers: &Headers, body: Bytes) -> Result<Bytes, String> {
+    let Some(name) = encoding(headers).filter(|_| !body.is_empty()) else { return Ok(body) };
+    let decoder: Box<dyn Read> = match &name.to_ascii_lowercase()[..] {
+        b"gzip" | b"x-gzip" => Box::new(MultiGzDecoder::new(&body[..])),
+        b"deflate" => Box::new(ZlibDecoder::new(&body[..])),
+        _ => return Err("its Content-Encoding can only be identity, gzip or deflate".into()),
+    };
+    let too_large = "it may begin with 1 MiB";
+    if body.len() > MESSAGE_BYTES_MAX {
+        return Err(too_large.into());
+    }
+    let mut plain = Vec::new();
+    let read = decoder.take(MESSAGE_BYTES_MAX as u64 + 1).read_to_end(&mut plain);
+    match read.or(Err("its body is not what its Content-Encoding says"))? {
+        ..=MESSAGE_BYTES_MAX => Ok(plain.into()),
+        _ => Err(too_large.into()),
+    }
+}
+
 fn keep_alive(value: &str) -> Result<KeepAlive, String> {
     // Its content is not quoted, whatever it holds.
     let (content, rest) = value.split_at(value.find(';').unwrap_or(value.len()));
-    let parameters = with_parameters(rest).1;
-    let parameter = |wanted| parameters.iter().find(|(name, _)| *name == wanted).map(|it| it.1);
+    let parameter = |wanted: &str| with_parameters(rest).1.find(|it| it.0 == wanted).map(|it| it.1);
     let bytes = match parameter("format") {
         None | Some("raw") => Some(content.into()),
         Some("cstring") => unescape(content),
@@ -90,6 +115,23 @@ fn unescape(text: &str) -> Option<Vec<u8>> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_compressed_start_is_made_plain_or_refused() {
+        let gzip = |plain: &[u8]| {
+            let mut bytes = Vec::new();
+            flate2::read::GzEncoder::new(plain, Default::default())
+                .read_to_end(&mut bytes)
+                .unwrap();
+            Bytes::from(bytes)
+        };
+        let start = |name, body| plain_start(&[("content-encoding", name)].into(), body);
+        assert_eq!(start("GZip", gzip(b"hi")), Ok("hi".into()));
+        assert_eq!(start("identity", "hi".into()), Ok("hi".into()));
+        assert!(start("br", "hi".into()).is_err());
+        assert!(start("gzip", gzip(b"hi").slice(..15)).is_err());
+        assert!(start("gzip", gzip(&vec![0; MESSAGE_BYTES_MAX + 1])).is_err());
+    }
 
     #[test]
     fn a_hold_is_read_as_libraries_write_it() {

@@ -2,7 +2,12 @@
 //!
 //! Guests get Pushpin's open protocols: WebSocket-over-HTTP carries a connection's events in calls, and GRIP has
 //! subscriptions, held streams and publishes. What a guest asks for beyond them is an error, and is never ignored.
+//!
+//! Each parser takes time and memory in proportion to its input, and an answer of any size is heard in steps.
 
+#[cfg(test)]
+mod bounds;
+pub mod connection;
 mod conversation;
 mod events;
 pub mod frames;
@@ -12,9 +17,10 @@ pub mod publish;
 use std::time::Duration;
 
 use bytes::Bytes;
+use torpor_model::call::Headers;
 
 pub use self::conversation::{Conversation, Orders};
-pub use self::events::{DISCONNECT, Events};
+pub use self::events::Events;
 
 /// What to send whenever a connection has been silent for so long.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -53,9 +59,15 @@ fn split(text: &str, separator: char) -> impl Iterator<Item = &str> {
 }
 
 /// The first part of `value; name=text; …`, and its parameters.
-fn with_parameters(value: &str) -> (&str, Vec<(&str, &str)>) {
+fn with_parameters(value: &str) -> (&str, impl Iterator<Item = (&str, &str)>) {
     let mut parts = split(value, ';');
     let first = parts.next().unwrap_or_default();
     let pairs = parts.map(|part| part.split_once('=').unwrap_or((part, "")));
-    (first, pairs.map(|(name, text)| (name.trim(), text.trim().trim_matches('"'))).collect())
+    (first, pairs.map(|(name, text)| (name.trim(), text.trim().trim_matches('"'))))
+}
+
+/// The value of `Content-Encoding`, unless the body is as it is.
+fn encoding(headers: &Headers) -> Option<&[u8]> {
+    let encodings = headers.get_all("content-encoding").map(<[u8]>::trim_ascii);
+    encodings.filter(|it| !it.is_empty() && !it.eq_ignore_ascii_case(b"identity")).last()
 }

@@ -4,7 +4,11 @@ use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use bytes::Bytes;
 use serde::Deserialize;
-use torpor_model::channel::{self, Action, Channel, Closure, Item, PUBLISH_BYTES_MAX};
+use serde::de::IgnoredAny;
+use torpor_model::channel::{
+    self, Action, Channel, Closure, Item, PUBLISH_BYTES_MAX, PUBLISH_ITEMS_MAX,
+};
+use torpor_model::limits::AtMost;
 use torpor_model::{Code, Problem};
 
 use crate::frames::CONTROL_BYTES_MAX;
@@ -25,40 +29,48 @@ pub fn message(channel: Channel, content_type: &[u8], body: &[u8]) -> Result<Vec
     let is_binary = content_type.to_ascii_lowercase().starts_with(b"application/octet-stream");
     let bytes = Bytes::copy_from_slice(body);
     let (websocket, stream) = match str::from_utf8(body) {
-        Ok(text) if !is_binary => (Action::Text(bytes), Action::Text(event(text).into())),
+        Ok(_) if !is_binary => (Action::Text(bytes.clone()), Action::Event(bytes)),
         _ => (Action::Binary(bytes.clone()), Action::Binary(bytes)),
     };
     let items = vec![Item { channel, websocket: Some(websocket), stream: Some(stream) }];
     channel::validate(&items).map(|()| items)
 }
 
-/// No line of the text can end the event, or be a field of its own.
-fn event(text: &str) -> String {
-    let text = text.replace("\r\n", "\n");
-    text.split(['\n', '\r']).flat_map(|line| ["data: ", line, "\n"]).chain(["\n"]).collect()
+/// As a stream gets it. No line of the text can end the event, or be a field of its own.
+pub fn encode_event(text: &[u8], to: &mut Vec<u8>) {
+    let mut rest = Some(text);
+    while let Some(text) = rest {
+        let (line, end) = text.split_at(text.iter().take_while(|it| !b"\r\n".contains(it)).count());
+        [b"data: ", line, b"\n"].iter().for_each(|part| to.extend_from_slice(part));
+        rest = end.strip_prefix(b"\r\n").or(end.get(1..));
+    }
+    to.push(b'\n');
 }
 
 pub fn items(json: &[u8]) -> Result<Vec<Item>, Problem> {
     let invalid =
         |why| Code::InvalidRequest.because(format_args!("this is no GRIP publish: {why}"));
-    let Body { items } = serde_json::from_slice(json).map_err(|it| invalid(it.to_string()))?;
+    let Body { items: AtMost(items) } =
+        serde_json::from_slice(json).map_err(|it| invalid(it.to_string()))?;
     let items = items.into_iter().map(GripItem::into_item).collect::<Result<Vec<_>, _>>();
     let items = items.map_err(invalid)?;
     channel::validate(&items).map(|()| items)
 }
 
+/// None of these has `flatten` or a tag, for which serde would first copy all that it is given into a tree.
 #[derive(Deserialize)]
 struct Body {
-    items: Vec<GripItem>,
+    items: AtMost<GripItem, PUBLISH_ITEMS_MAX>,
 }
 
 #[derive(Deserialize)]
+#[serde(rename_all = "kebab-case")]
 struct GripItem {
     channel: Channel,
     formats: Option<Formats>,
     /// Older libraries put the formats here.
-    #[serde(flatten)]
-    beside: Formats,
+    ws_message: Option<Format>,
+    http_stream: Option<Format>,
 }
 
 #[derive(Deserialize)]
@@ -72,14 +84,14 @@ struct Formats {
 #[serde(rename_all = "kebab-case")]
 struct Format {
     action: Option<Verb>,
-    #[serde(flatten)]
-    content: Content,
+    content: Option<String>,
+    content_bin: Option<String>,
     #[serde(rename = "type")]
     kind: Option<Kind>,
     code: Option<u16>,
     reason: Option<String>,
     #[serde(default)]
-    content_filters: Vec<String>,
+    content_filters: Vec<IgnoredAny>,
 }
 
 #[derive(Deserialize)]
@@ -87,13 +99,6 @@ struct Format {
 enum Verb {
     Send,
     Close,
-}
-
-#[derive(Deserialize)]
-#[serde(rename_all = "kebab-case")]
-pub(crate) struct Content {
-    content: Option<String>,
-    content_bin: Option<String>,
 }
 
 #[derive(Clone, Copy, Deserialize)]
@@ -107,7 +112,8 @@ pub(crate) enum Kind {
 
 impl GripItem {
     fn into_item(self) -> Result<Item, String> {
-        let Formats { ws_message, http_stream } = self.formats.unwrap_or(self.beside);
+        let beside = Formats { ws_message: self.ws_message, http_stream: self.http_stream };
+        let Formats { ws_message, http_stream } = self.formats.unwrap_or(beside);
         if ws_message.is_none() && http_stream.is_none() {
             return Err("an item needs the format ws-message or http-stream".into());
         }
@@ -129,21 +135,24 @@ impl Format {
             let reason = self.reason.unwrap_or_default();
             return Ok(Action::Close(Closure::new(self.code.unwrap_or(0), &reason)));
         }
-        Ok(self.content.into_action(self.kind)?.ok_or("a format needs content or content-bin")?)
+        let action = action_of(self.content, self.content_bin, self.kind)?;
+        Ok(action.ok_or("a format needs content or content-bin")?)
     }
 }
 
-impl Content {
-    pub(crate) fn into_action(self, kind: Option<Kind>) -> Result<Option<Action>, String> {
-        let (usual, bytes) = match (self.content_bin, self.content) {
-            (Some(it), _) => {
-                (Kind::Binary, BASE64_STANDARD.decode(it).or(Err("content-bin is not Base64"))?)
-            }
-            (None, Some(text)) => (Kind::Text, text.into()),
-            (None, None) => return Ok(None),
-        };
-        kind.unwrap_or(usual).with(bytes.into()).map(Some)
-    }
+pub(crate) fn action_of(
+    content: Option<String>,
+    content_bin: Option<String>,
+    kind: Option<Kind>,
+) -> Result<Option<Action>, String> {
+    let (usual, bytes) = match (content_bin, content) {
+        (Some(it), _) => {
+            (Kind::Binary, BASE64_STANDARD.decode(it).or(Err("content-bin is not Base64"))?)
+        }
+        (None, Some(text)) => (Kind::Text, text.into()),
+        (None, None) => return Ok(None),
+    };
+    kind.unwrap_or(usual).with(bytes.into()).map(Some)
 }
 
 impl Kind {
@@ -168,7 +177,9 @@ mod tests {
 
     #[test]
     fn text_stays_one_event() {
-        assert_eq!(event("a\r\n\nid: 7\rb"), "data: a\ndata: \ndata: id: 7\ndata: b\n\n");
+        let mut event = Vec::new();
+        encode_event(b"a\r\n\nid: 7\rb\n", &mut event);
+        assert_eq!(event, b"data: a\ndata: \ndata: id: 7\ndata: b\ndata: \n\n");
     }
 
     #[test]

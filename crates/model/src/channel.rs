@@ -71,12 +71,18 @@ pub enum Action {
     Ping(Bytes),
     Pong(Bytes),
     Close(Closure),
+    /// Text that a stream gets with `data: ` before each line. That can take seven times the room, so its entry adds it.
+    Event(Bytes),
 }
 
 impl Action {
     pub fn bytes(&self) -> usize {
         match self {
-            Action::Text(it) | Action::Binary(it) | Action::Ping(it) | Action::Pong(it) => it.len(),
+            Action::Text(it)
+            | Action::Binary(it)
+            | Action::Ping(it)
+            | Action::Pong(it)
+            | Action::Event(it) => it.len(),
             Action::Close(closure) => closure.reason.len(),
         }
     }
@@ -100,7 +106,7 @@ pub fn validate(items: &[Item]) -> Result<(), Problem> {
         return Err(Code::InvalidRequest.because(detail));
     }
     let [websockets, streams] = [0, 1].map(|part| items.iter().map(|it| it.bytes()[part]).sum());
-    // An event has `data: ` before each line of its message.
+    // A publisher that writes its own events needs room for their fields.
     if usize::max(websockets, streams / 2) > PUBLISH_BYTES_MAX {
         return Err(too_large());
     }

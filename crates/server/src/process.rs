@@ -22,8 +22,8 @@ use crate::code::{CodeFiles, CodeService, Compiles, ReadAhead, learning};
 use crate::driver::disk::{self, DiskThreads};
 use crate::driver::{self, Inputs, Outputs};
 use crate::edge::{
-    AwaitedBodies, CallEdge, Caller, Certificates, ControlEdge, Health, Holding, LOG_LINES_MAX,
-    Listener, OwnRows, Proxies, Stored, Timeouts, Watched,
+    AwaitedBodies, CallEdge, Caller, Certificates, ControlEdge, Debts, Health, Holding,
+    LOG_LINES_MAX, Listener, OwnRows, Proxies, Stored, Timeouts, Watched,
 };
 use crate::links::{self, Links};
 use crate::metrics::Metrics;
@@ -213,11 +213,12 @@ fn serve(
     let outbound = Outbound::start(&config.outbound, sizing, inputs.clone())?;
     let outbound_budgets = outbound.budgets();
     let held_sockets = HeldSockets::start(&workers, inputs.clone(), room.bodies.clone());
-    let awaited = Arc::<AwaitedBodies>::default();
+    let (awaited, debts) = (Arc::<AwaitedBodies>::default(), Arc::<Debts>::default());
     let removal = Arc::<Notify>::default();
     let outputs = Outputs {
         removal: removal.clone(),
         awaited: awaited.clone(),
+        debts: debts.clone(),
         sockets: held_sockets.clone(),
         recorder: recorder.clone(),
         links: links.clone(),
@@ -251,7 +252,7 @@ fn serve(
         metrics: metrics.clone(),
         recorder: recorder.clone(),
     };
-    let holding = Holding::new(held_sockets, caller);
+    let holding = Holding::new(held_sockets, caller, debts);
     let call_edge = CallEdge {
         holding: holding.clone(),
         names: names.clone(),

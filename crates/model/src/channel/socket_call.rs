@@ -104,6 +104,8 @@ fn carry_events(request: &mut Request, id: u64) {
         ("content-type", EVENTS),
         ("content-length", &length),
         ("accept", EVENTS),
+        // The node reads the answer, whatever its client could.
+        ("accept-encoding", "identity"),
         ("connection-id", &id),
         ("sec-websocket-extensions", "grip"),
         ("grip-sig", SIGNATURE),

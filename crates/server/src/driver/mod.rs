@@ -46,7 +46,7 @@ pub(crate) use self::ports::{End, Gathered, OpenEnd, poll_gather};
 pub(crate) use self::seat::{ControlSeat, Seat, Steps};
 use self::usage::UsageWriter;
 use crate::code::{CodeService, ReadAhead};
-use crate::edge::AwaitedBodies;
+use crate::edge::{AwaitedBodies, Debts};
 use crate::links::{Links, Sent};
 use crate::metrics::Metrics;
 use crate::outbound::Outbound;
@@ -63,6 +63,7 @@ pub(crate) struct Outputs {
     pub outbound: Outbound,
     pub room: Room,
     pub awaited: Arc<AwaitedBodies>,
+    pub debts: Arc<Debts>,
     pub removal: Arc<Notify>,
     pub sockets: HeldSockets,
     pub code: Arc<CodeService>,
@@ -321,7 +322,9 @@ impl Driver {
             }
             Effect::Announce(notice) => self.outputs.links.announce(notice),
             Effect::FindOldestBody => {
-                let event = Event::OldestBody(self.outputs.awaited.oldest()).into();
+                // A WebSocket's close is a call that has yet to come too.
+                let oldest = [self.outputs.awaited.oldest(), self.outputs.debts.oldest()];
+                let event = Event::OldestBody(oldest.into_iter().flatten().min()).into();
                 self.inputs.executor.post([Input::Event { event, _claim: None }].into_iter());
             }
             Effect::DismissClients => self.outputs.removal.notify_one(),

@@ -75,6 +75,8 @@ pub(super) struct Activity {
     pub is_http2: bool,
     /// It is HTTP/1, and its last request was answered before the end of its body.
     pub is_draining: bool,
+    /// Its request is a WebSocket's handshake, which the core has.
+    pub has_handshake: bool,
     /// Its last byte has been written.
     pub is_shut: bool,
     /// It has sent a body beyond its tenant's pace. No unread body is discarded before this.
@@ -152,6 +154,7 @@ impl Shared {
             is_shared: false,
             is_http2: false,
             is_draining: false,
+            has_handshake: false,
             is_shut: false,
             discard_from: None,
             is_quiet: true,

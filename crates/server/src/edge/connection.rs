@@ -10,20 +10,21 @@ use std::convert::Infallible;
 use std::future::{pending, poll_fn};
 use std::io;
 use std::os::fd::{AsRawFd, RawFd};
-use std::pin::pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::task::Poll;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use futures_util::FutureExt;
-use http::header::CONNECTION;
+use http::header::{CONNECTION, UPGRADE};
 use http::{HeaderValue, Method, Request, Response, Version};
 use hyper::server::conn::http1::Builder;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::server::conn::auto;
 use tokio::net::TcpStream;
+use tokio::runtime::Handle;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
 use torpor_model::Problem;
@@ -37,7 +38,7 @@ use super::incoming::Incoming;
 use super::linger::Lingering;
 use super::passing::{History, Origin, PASSING_GRACE};
 use super::payload::Payload;
-use super::reader::{ConnectionReader, HEAD_BYTES_PARSED_MAX, Socket};
+use super::reader::{ConnectionReader, HEAD_BYTES_PARSED_MAX};
 use super::screen::HEADER_LIST_BYTES_MAX;
 use super::streamed::Streamed;
 use super::takeover::{Successor, Takeover};
@@ -156,7 +157,7 @@ impl<E: Edge> Connection<E> {
     async fn run(
         self: Arc<Self>,
         http: &Builder,
-        socket: impl Socket + Transport + 'static,
+        socket: impl Transport + 'static,
         arrivals: Arrivals,
         plain: Option<(RawFd, Origin)>,
     ) {
@@ -166,20 +167,26 @@ impl<E: Edge> Connection<E> {
             () = self.converse(http, self.takeover.lend(socket), arrivals, plain) => {}
             () = poll_fn(|_| is_wanted()) => {}
         }
-        let Some((successor, transport)) = self.takeover.end() else { return };
+        self.hand_over();
+    }
+
+    fn hand_over(self: Arc<Self>) {
+        let (Some(successor), transport) = self.takeover.end() else { return };
         let Successor { held, head, exchange } = *successor;
         // Otherwise hyper has dropped the end of an earlier answer.
-        if exchange.activity().output == Output::Flushed {
-            exchange.activity().leave_hyper(held.bytes());
-            self.slot.settle();
-            held.spawn(&head, transport, (exchange, self));
-        }
+        let is_flushed = exchange.activity().output == Output::Flushed;
+        let Some(transport) = transport.filter(|_| is_flushed) else {
+            return held.abandon((exchange, self));
+        };
+        exchange.activity().leave_hyper(held.bytes());
+        self.slot.settle();
+        held.spawn(&head, transport, (exchange, self));
     }
 
     async fn converse(
         self: &Arc<Self>,
         http: &Builder,
-        socket: impl Socket + Transport + 'static,
+        socket: impl Transport + 'static,
         arrivals: Arrivals,
         plain: Option<(RawFd, Origin)>,
     ) {
@@ -215,7 +222,7 @@ impl<E: Edge> Connection<E> {
     async fn speak(
         self: &Arc<Self>,
         http: &Builder,
-        mut socket: Box<ConnectionWriter<impl Socket + Transport, Arc<Self>>>,
+        mut socket: Box<ConnectionWriter<impl Transport, Arc<Self>>>,
         must_leave: &AtomicBool,
     ) {
         let must_leave = || must_leave.load(Relaxed) && must_leave.swap(false, Relaxed);
@@ -229,7 +236,13 @@ impl<E: Edge> Connection<E> {
             return Box::pin(http2::serve(socket, must_leave, respond)).await;
         }
         let service = service_fn(|request: Request<_>| {
-            self.clone().respond(request.map(Incoming::Http1)).map(Ok::<_, Infallible>)
+            let is_upgrade = request.headers().contains_key(UPGRADE);
+            let answer = self.clone().respond(request.map(Incoming::Http1));
+            let answer = match is_upgrade {
+                true => Handshake(Some(Box::pin(answer)), self.clone()).left_future(),
+                false => answer.right_future(),
+            };
+            answer.map(Ok::<_, Infallible>)
         });
         let mut served = pin!(http.serve_connection(TokioIo::new(socket), service));
         poll_fn(|context| {
@@ -332,6 +345,39 @@ impl<E: Edge> Connection<E> {
                 Some(download) => Payload::streamed(Streamed::new(download, exchange)),
             })
         }
+    }
+}
+
+/// The answer to a request that may open a WebSocket. Once the core has the call, it goes on even if hyper drops it:
+/// a guest that accepts is owed a close.
+struct Handshake<E: Edge>(
+    Option<Pin<Box<dyn Future<Output = Response<Payload>> + Send>>>,
+    Arc<Connection<E>>,
+);
+
+impl<E: Edge> Future for Handshake<E> {
+    type Output = Response<Payload>;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Response<Payload>> {
+        let answer = std::task::ready!(self.0.as_mut().expect("it is pending").poll_unpin(context));
+        self.0 = None;
+        Poll::Ready(answer)
+    }
+}
+
+impl<E: Edge> Drop for Handshake<E> {
+    fn drop(&mut self) {
+        let connection = self.1.clone();
+        let has_call = std::mem::take(&mut connection.slot.activity.lock().has_handshake);
+        let unfinished = self.0.take().filter(|_| has_call && !connection.takeover.is_wanted());
+        let (Some(mut answer), Ok(runtime)) = (unfinished, Handle::try_current()) else { return };
+        runtime.spawn(async move {
+            let mut is_done = |context: &mut Context| {
+                answer.poll_unpin(context).is_ready() || connection.takeover.is_wanted()
+            };
+            poll_fn(|context| if is_done(context) { Poll::Ready(()) } else { Poll::Pending }).await;
+            connection.hand_over();
+        });
     }
 }
 

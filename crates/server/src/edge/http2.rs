@@ -99,7 +99,7 @@ fn run(
                 Poll::Pending => reply.poll_reset(context).map(|_| None),
             }
         });
-        let (mut head, body) = answered.await?.into_parts();
+        let (mut head, mut body) = answered.await?.into_parts();
         drop(answer);
         head.headers.entry(DATE).or_insert_with(date);
         if let Some(length) = body.size_hint().exact().filter(|_| !body.is_end_stream()) {
@@ -111,6 +111,10 @@ fn run(
             return None;
         };
         if body.is_end_stream() {
+            return Some(());
+        }
+        if let Some(held) = body.held.take() {
+            Box::pin(held.0.serve_http2(stream, held.1)).await;
             return Some(());
         }
         let transfer = body.transfer();

@@ -52,7 +52,7 @@ use torpor_model::{Instant, Problem};
 use self::arrival::ArrivalTime;
 use self::body::Body;
 pub(crate) use self::call::{
-    AwaitedBodies, CallEdge, Caller, Holding, Lobby, OwnRows, SEAT_BYTES, Timeouts,
+    AwaitedBodies, CallEdge, Caller, Debts, Holding, Lobby, OwnRows, SEAT_BYTES, Timeouts,
 };
 use self::client::Client;
 pub(crate) use self::client::Proxies;

@@ -22,8 +22,8 @@ pub(super) struct Payload {
     trailers: Option<Box<Trailers>>,
     /// In place of the others.
     streamed: Option<Streamed>,
-    /// Likewise.
-    held: Option<Box<(HeldStream, Exchange)>>,
+    /// Likewise, and only over HTTP/2, whose stream takes it over.
+    pub held: Option<Box<(HeldStream, Exchange)>>,
 }
 
 pub(super) struct Unwritten {
@@ -87,10 +87,6 @@ impl hyper::body::Body for Payload {
     ) -> Poll<Option<Result<Frame<Unwritten>, Problem>>> {
         if let Some(streamed) = &mut self.streamed {
             return streamed.poll_frame(context);
-        }
-        if let Some(held) = &mut self.held {
-            let frame = |bytes| Ok(Frame::data(Unwritten { bytes, keeper: Keeper::Nobody }));
-            return held.0.poll_piece(context).map(|piece| piece.map(frame));
         }
         if let Some(body) = self.unwritten.take() {
             return Poll::Ready(Some(Ok(Frame::data(body))));

@@ -51,9 +51,9 @@ impl Takeover {
         self.is_wanted.load(Relaxed)
     }
 
-    pub fn end(&self) -> Option<(Box<Successor>, Box<dyn Transport>)> {
-        let (successor, transport) = std::mem::take(&mut *self.parts());
-        successor.zip(transport)
+    /// It has no transport if the connection had ended before.
+    pub fn end(&self) -> Parts {
+        std::mem::take(&mut *self.parts())
     }
 
     fn parts(&self) -> MutexGuard<'_, Parts> {
@@ -75,7 +75,7 @@ impl<S: Transport> Lent<S> {
     }
 }
 
-impl<S: Socket + Transport> Socket for Lent<S> {
+impl<S: Transport> Socket for Lent<S> {
     fn tcp(&self) -> &TcpStream {
         self.socket.as_ref().expect("only its drop takes it").tcp()
     }

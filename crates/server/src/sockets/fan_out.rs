@@ -16,12 +16,13 @@ use std::task::{Poll, Waker};
 use bytes::Bytes;
 use foldhash::HashMap;
 use torpor_core::channels::{ChannelEvent, Delivery, DeliveryId, SocketId};
-use torpor_fair::Permit;
-use torpor_grip::frames;
+use torpor_fair::{Limit, Permit};
+use torpor_grip::connection::Kind;
+use torpor_grip::{frames, publish};
 use torpor_model::Name;
 use torpor_model::channel::{Action, Closure, Item};
 
-use super::{HeldSockets, Kind, THREAD_SHIFT, lock};
+use super::{HeldSockets, THREAD_SHIFT, lock};
 use crate::budget::tie;
 
 /// About half a millisecond of writes.
@@ -76,9 +77,14 @@ struct Batch {
 
 pub(super) fn enqueue(all: &HeldSockets, delivery: Delivery, wakers: &mut Vec<Waker>) {
     let Delivery { id, tenant, items } = delivery;
-    let bytes = items.iter().map(|(item, it)| item.memory_bytes() + size_of_val(&it[..])).sum();
+    // The items for one channel share their list.
+    let mut lists = Vec::from_iter(items.iter().map(|(_, sockets)| sockets));
+    lists.sort_unstable_by_key(|it| Arc::as_ptr(it));
+    lists.dedup_by_key(|it| Arc::as_ptr(it));
+    let sizes = items.iter().map(|(item, _)| item.memory_bytes());
+    let bytes = sizes.chain(lists.iter().map(|it| size_of_val(&it[..]))).sum();
     let Some(_permit) = all.0.budget.try_acquire(Some(tenant.clone()), bytes) else {
-        let mailboxes = items.iter().flat_map(|it| it.1.iter()).filter_map(|id| all.mailbox(*id));
+        let mailboxes = lists.iter().flat_map(|it| it.iter()).filter_map(|id| all.mailbox(*id));
         return wakers.extend(mailboxes.filter_map(|it| it.shut(Closure::OVERLOADED)));
     };
     let mut parts = Vec::new();
@@ -197,6 +203,12 @@ impl Batch {
         let ids = &parts[0].item().1[left.start..end];
         let weight = 1 + parts.iter().map(Part::bytes).sum::<usize>() * TURN_SOCKETS / BATCH_BYTES;
         left.start += ids.len();
+        // A slow client's copy must not take the room of deliveries to others.
+        let keep = |pieces: &[&[u8]]| {
+            let mut permit = all.0.budget.open(Some(tenant.clone()));
+            let has_room = permit.try_grow_to(pieces.iter().map(|it| it.len()).sum(), Limit::Spare);
+            has_room.then(|| tie(pieces.concat(), permit))
+        };
         let mailboxes = lock(&all.thread_of(ids[0]).mailboxes);
         for mailbox in ids.iter().filter_map(|id| mailboxes.get(id)) {
             let (bytes, closure) = encoded[mailbox.kind as usize].get_or_insert_with(|| {
@@ -206,7 +218,7 @@ impl Batch {
                     None => (Bytes::new(), Some(Closure::OVERLOADED)),
                 }
             });
-            let (waker, has_backlog) = mailbox.deliver(bytes);
+            let (waker, has_backlog) = mailbox.deliver(bytes, keep);
             let closed = closure.as_ref().and_then(|it| mailbox.shut(it.clone()));
             unwoken.extend(waker.or(closed).map(|it| (it, weight.div_ceil(16))));
             *has_found_backlog |= has_backlog;
@@ -225,7 +237,8 @@ fn encode(parts: &[Part], kind: Kind) -> (Vec<u8>, Option<Closure>) {
             (Kind::Stream, Some(Action::Text(it) | Action::Binary(it))) => {
                 bytes.extend_from_slice(it)
             }
-            _ => {}
+            (Kind::Stream, Some(Action::Event(text))) => publish::encode_event(text, &mut bytes),
+            (Kind::Stream, Some(Action::Ping(_) | Action::Pong(_))) | (_, None) => {}
         }
     }
     (bytes, None)

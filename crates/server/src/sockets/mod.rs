@@ -14,11 +14,12 @@ use tokio::runtime::Handle;
 use torpor_core::channels::{ChannelEffect, ChannelEvent, SocketId};
 use torpor_core::event::Event;
 use torpor_fair::Budget;
+use torpor_grip::connection::Kind;
 use torpor_model::channel::Channel;
 use torpor_model::{Generation, ServiceId};
 
 use self::fan_out::Lines;
-pub(crate) use self::mailbox::{Kind, Mailbox};
+pub(crate) use self::mailbox::{Mailbox, WRITE_PIECES_MAX};
 use crate::driver::Inputs;
 use crate::workers::{self, Workers};
 

@@ -30,6 +30,12 @@ fn a_clients_or_a_guests_fault_closes_with_its_code_after_what_came_before() {
         assert_eq!(client.next(), Err(1011));
     }
     has_logged(&cluster, "closed a WebSocket: an event is malformed");
+    let order =
+        format!(r#"c:{{"type":"subscribe","channel":"a","more":[{}0]}}"#, "[],".repeat(9000));
+    let mut client = open(&cluster, 0, "/ws/");
+    client.send(&format!("!raw TEXT {:x}\r\n{order}\r\n", order.len()));
+    client.send("heard?");
+    assert_eq!(client.next(), Err(1011));
     let channels = Vec::from_iter((0..65).map(|it| it.to_string())).join(",");
     assert_eq!(open(&cluster, 0, &format!("/ws/{channels}")).next(), Err(1011));
 }
@@ -44,7 +50,6 @@ fn a_slow_reader_is_closed_without_a_gap_and_holds_up_nobody() {
         publish(&cluster, 0, "a", &message(number));
         assert_eq!(quick.next(), Ok(message(number)));
     }
-    // It has a few seconds to take its close frame.
     let mut count = 0;
     while let Ok(Message::Text(text)) = slow.0.read() {
         assert_eq!(text, message(count));

@@ -5,7 +5,7 @@ use std::process::Command;
 use http::Version;
 use tungstenite::Message;
 
-use super::{HOST, TAKES, has_logged, hold, open, upgrade};
+use super::{HOST, TAKES, has_logged, hold, open, publish, upgrade};
 use crate::harness::{Cluster, Flow, raw, repo, run};
 
 fn serving(script: &str, rest: &str) -> Cluster {
@@ -14,6 +14,37 @@ fn serving(script: &str, rest: &str) -> Cluster {
     std::fs::write(cluster.path("torpor.toml"), text).unwrap();
     cluster.change(&["deploy", "--build"]);
     cluster
+}
+
+pub(super) fn deploy_script(cluster: &Cluster, script: &str, rest: &str) {
+    let manifest =
+        format!("name = 'chat'\nsource = 'app.wasm'\nbuild.script = 'app.js'\n{TAKES}{rest}");
+    std::fs::write(cluster.path("torpor.toml"), manifest).unwrap();
+    std::fs::write(cluster.path("app.js"), script).unwrap();
+    cluster.change(&["deploy", "--build"]);
+}
+
+#[test]
+fn a_middleware_that_compresses_spoils_no_socket_and_no_stream() {
+    let cluster = Cluster::start(1);
+    let script = r#"
+    export default { async fetch(request) {
+      const isStream = request.method === "GET";
+      const body = new Response(isStream ? ": held\n\n" : await request.text()).body;
+      const headers = isStream ? { "grip-hold": "stream", "grip-channel": "a" } : { "content-type": "application/websocket-events" };
+      if (!request.headers.get("accept-encoding").includes("gzip")) return new Response(body, { headers });
+      headers["content-encoding"] = "gzip";
+      const packed = await new Response(body.pipeThrough(new CompressionStream("gzip"))).arrayBuffer();
+      return new Response(packed, { headers, encodeBody: "manual" });
+    } };"#;
+    deploy_script(&cluster, script, "");
+    let (name, value) = ("accept-encoding", "gzip, deflate, br, zstd");
+    let socket = raw::connect(&cluster.file.nodes[0].calls);
+    assert_eq!(upgrade(socket, (HOST, "/"), &[(name, value)]).unwrap().ask("hi"), "hi");
+    let mut stream =
+        Flow::admitted(&cluster.call(0, "chat", "/").header(name, value), Flow::finish);
+    assert_eq!(publish(&cluster, 0, "a", "news"), 1);
+    stream.expect(": held\n\ndata: news\n\n");
 }
 
 #[test]

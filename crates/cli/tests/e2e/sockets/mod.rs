@@ -1,5 +1,6 @@
 //! WebSockets and held event streams, with real clients and a guest that speaks the protocols by hand.
 
+mod closes;
 mod endings;
 mod faults;
 mod javascript;
@@ -186,6 +187,17 @@ fn a_service_that_streams_can_hold_and_its_deliveries_are_billed() {
 }
 
 #[test]
+fn a_publish_of_short_lines_may_be_as_large_as_any() {
+    let cluster = serving(1);
+    let mut client = open(&cluster, 0, "/ws/a");
+    let mut stream = hold(&cluster, 0, "/events/a", Version::HTTP_2);
+    let text = "1\n".repeat(64 << 10);
+    assert_eq!(publish(&cluster, 0, "a", &text), 2);
+    stream.expect(&("data: 1\n".repeat(64 << 10) + "data: \n\n"));
+    assert!(client.next() == Ok(text));
+}
+
+#[test]
 fn a_service_that_has_not_asked_passes_the_protocols_headers_on() {
     let cluster = Cluster::start(1);
     for settings in ["", "streaming = true"] {
@@ -319,6 +331,26 @@ fn secure(cluster: &Cluster, address: &str) -> Client<impl Read + Write + use<>>
 fn it_works_over_tls() {
     let cluster = serving(1);
     converse(&cluster, secure(&cluster, &cluster.file.nodes[0].calls));
+}
+
+#[test]
+#[ignore = "needs HAProxy"]
+fn one_tenants_sockets_leave_room_for_others_at_the_shipped_balancer() {
+    let mut cluster = serving(1);
+    cluster.cli(&["tenant", "create", "second"]).ok();
+    cluster.change(&["deploy", "--tenant", "second"]);
+    cluster.configure(0, "trusted_proxies", vec!["127.0.0.0/8"]);
+    cluster.power_cut();
+    crate::harness::expect_refusals();
+    // It takes 256 connections.
+    let haproxy = Haproxy::start(&cluster, str::to_owned);
+    let mut held =
+        Vec::from_iter((0..200).map(|_| open_with(|| raw::connect(&haproxy.plain), HOST, "/ws/")));
+    let more = || upgrade(raw::connect(&haproxy.plain), (HOST, "/ws/"), &[]).ok();
+    held.extend(std::iter::repeat_with(more).take(100).flatten());
+    assert!(held.len() <= 224, "{}", held.len());
+    let mut other = open_with(|| raw::connect(&haproxy.plain), "chat.second.localhost", "/ws/");
+    assert_eq!([other.ask("hi"), held[0].ask("hi")], ["hi", "hi"]);
 }
 
 #[test]

@@ -27,7 +27,7 @@ use self::addressing::{address, check_cluster};
 pub(crate) use self::admission::SEAT_BYTES;
 pub(crate) use self::awaited::AwaitedBodies;
 use self::cookies::Author;
-pub(crate) use self::held::{Caller, Holding};
+pub(crate) use self::held::{Caller, Debts, Holding};
 pub(super) use self::held::{Handover, Held, HeldStream, Transport};
 pub(crate) use self::lobby::Lobby;
 pub(super) use self::peeking::Requests;

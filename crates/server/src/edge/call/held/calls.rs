@@ -18,9 +18,11 @@ use crate::names::Names;
 use crate::recorder::Recorder;
 use crate::responses::Room;
 
-/// A call that certainly has not run is made again for so long. Its client is not read meanwhile.
+/// A call that certainly has not run is made again for so long.
 const REPEAT_FOR: Duration = Duration::from_secs(5);
-const FIRST_PAUSE: Duration = Duration::from_millis(25);
+
+/// Before a refused call is made again.
+pub(super) struct Pause(Duration);
 
 pub(crate) struct Caller {
     pub domain: String,
@@ -31,22 +33,42 @@ pub(crate) struct Caller {
     pub recorder: Recorder,
 }
 
+impl Pause {
+    pub const FIRST: Duration = Duration::from_millis(25);
+    const MAX: Duration = Duration::from_secs(1);
+
+    pub fn next(&mut self) -> Duration {
+        let pause = self.0.mul_f32(0.5 + fastrand::f32());
+        self.0 = (2 * self.0).min(Pause::MAX);
+        pause
+    }
+}
+
+impl Default for Pause {
+    fn default() -> Pause {
+        Pause(Pause::FIRST)
+    }
+}
+
+/// It has certainly not run, and may succeed later.
+pub(super) fn is_refusal(reply: &Reply) -> bool {
+    matches!(&reply.outcome, Outcome::Problem(it) if it.executed == Executed::No)
+        && reply.invites_retry()
+}
+
 impl Caller {
-    pub(super) async fn call(&self, call: Call) -> (Outcome, Author) {
-        let (began, mut pause) = (now(), FIRST_PAUSE);
+    pub(super) async fn call(&self, call: Call) -> (Reply, Author) {
+        let (began, mut pause) = (now(), Pause::default());
         loop {
             let (reply, author) = self.call_once(call.clone()).await;
-            let is_unrun =
-                matches!(&reply.outcome, Outcome::Problem(it) if it.executed == Executed::No);
-            if !(is_unrun && reply.invites_retry()) || now() - began >= REPEAT_FOR {
-                return (reply.outcome, author);
+            if !is_refusal(&reply) || now() - began >= REPEAT_FOR {
+                return (reply, author);
             }
-            tokio::time::sleep(pause.mul_f32(0.5 + fastrand::f32())).await;
-            pause = (2 * pause).min(REPEAT_FOR / 5);
+            tokio::time::sleep(pause.next()).await;
         }
     }
 
-    async fn call_once(&self, call: Call) -> (Reply, Author) {
+    pub(super) async fn call_once(&self, call: Call) -> (Reply, Author) {
         let (ids, arrived) = (new_ids(), now());
         let call = Box::new(Call { ids, ..call });
         let opened = (Some(call.service.clone()), Begun::of(&call, Origin::Client, arrived));

@@ -1,10 +1,13 @@
 //! Connections that outlast their calls: WebSockets, and responses that a guest has asked its node to hold.
 //!
 //! Each begins as an ordinary call. Over HTTP/1 the connection then leaves hyper and its buffers behind, for a small
-//! task of its own. Over HTTP/2, which has no WebSockets here, a held response is an answer's body.
+//! task of its own. Over HTTP/2, which has no WebSockets here, a held response keeps its stream's task.
+//! Either only drives a [connection](torpor_grip::connection).
 
 mod calls;
+mod debts;
 mod domains;
+mod outlet;
 mod storms;
 mod stream;
 mod websocket;
@@ -20,26 +23,28 @@ use http::{HeaderMap, Method, Version};
 use torpor_core::channels::ChannelEvent;
 use torpor_core::upgrade::DRAIN_MAX;
 use torpor_fair::Permit;
+use torpor_grip::connection::Kind;
 use torpor_grip::{Conversation, frames, hold};
 use torpor_model::call::{Call, Reply, Response};
 use torpor_model::channel::socket_call::{SocketCall, may_hold};
 use torpor_model::channel::{Channel, Closure};
 use torpor_model::domain::Host;
-use torpor_model::{Generation, Instant, Outcome, Problem, ServiceId};
+use torpor_model::{Code, Generation, Instant, Outcome, Problem, ServiceId};
 
 pub(crate) use self::calls::Caller;
+pub(crate) use self::debts::Debts;
 use self::domains::Domains;
+pub(in crate::edge) use self::outlet::Transport;
 use self::storms::Storms;
 pub(in crate::edge) use self::stream::HeldStream;
 use self::websocket::WebSocket;
-pub(in crate::edge) use self::wire::Transport;
 use super::cookies::Author;
 use super::underway::Opened;
 use crate::budget::no_room_for;
 use crate::edge::activity::request_weight;
 use crate::edge::catching_up::Place;
 use crate::edge::{Answer, ConnectionSlot, ConnectionTable, headers};
-use crate::sockets::{HeldSockets, Kind, Socket};
+use crate::sockets::{HeldSockets, Socket};
 
 /// A task, a socket's entries here and in the core, and a usual handshake.
 pub(in crate::edge) const HELD_BYTES: usize = 4 << 10;
@@ -53,6 +58,7 @@ pub(crate) struct Holding {
     caller: Caller,
     domains: Domains,
     storms: Storms,
+    debts: Arc<Debts>,
 }
 
 /// A reply that asks for more than its own sending.
@@ -92,12 +98,16 @@ fn handshake(head: &Parts) -> Option<Result<String, ()>> {
     })
 }
 
-/// Tells the holder of a call that is a handshake.
+/// Tells the holder of a call that is a handshake. From then on a hang-up does not end it, as its guest may accept.
 pub(super) fn mark(call: &mut Call, head: &Parts, slot: &ConnectionSlot) -> Result<(), Problem> {
     let Some(key) = handshake(head) else { return Ok(()) };
     if !slot.may_hold(&call.service.tenant, HELD_BYTES + request_weight(head)) {
         return Err(no_room_for("connections"));
     }
+    if slot.table.closing.has_begun() && !slot.table.passing.has_begun() {
+        return Err(Code::RouteUnavailable.because("this node is leaving"));
+    }
+    slot.activity.lock().has_handshake = key.is_ok();
     let id = u64::from_be_bytes(call.ids.own.0);
     let handshake = key.map_or(SocketCall::Malformed, |_| SocketCall::Handshake(id));
     call.kind = torpor_model::call::Kind::Socket(handshake);
@@ -126,9 +136,15 @@ impl Wish {
 }
 
 impl Holding {
-    pub fn new(sockets: HeldSockets, caller: Caller) -> Arc<Holding> {
+    pub fn new(sockets: HeldSockets, caller: Caller, debts: Arc<Debts>) -> Arc<Holding> {
         let storms = Storms::new(sockets.threads());
-        Arc::new(Holding { domains: Domains::new(caller.names.clone()), storms, sockets, caller })
+        Arc::new(Holding {
+            domains: Domains::new(caller.names.clone()),
+            storms,
+            sockets,
+            caller,
+            debts,
+        })
     }
 
     /// A handshake waits here for its turn. Keep the result until its call is answered.
@@ -188,10 +204,10 @@ impl Holding {
     /// What a guest has answered counts toward its tenant's memory until it is written.
     fn put(&self, socket: &Socket, service: &ServiceId, bytes: Vec<u8>) {
         if bytes.len() <= HELD_BYTES {
-            return socket.mailbox.put(bytes.into());
+            return socket.mailbox.with(|outbox| outbox.put(bytes.into()));
         }
         match self.caller.room.bodies.try_acquire(Some(service.tenant.clone()), bytes.capacity()) {
-            Some(permit) => socket.mailbox.put(crate::budget::tie(bytes, permit)),
+            Some(permit) => socket.mailbox.with(|it| it.put(crate::budget::tie(bytes, permit))),
             None => socket.mailbox.close(Closure::OVERLOADED),
         }
     }
@@ -231,6 +247,14 @@ impl Held {
         match self {
             Held::WebSocket(it) => it.spawn(head, transport, keeps),
             Held::Stream(it) => it.spawn(head, transport, keeps),
+        }
+    }
+
+    /// For one that has no connection any more.
+    pub fn abandon(self, keeps: impl Send + 'static) {
+        match self {
+            Held::WebSocket(it) => it.abandon(keeps),
+            Held::Stream(_) => {}
         }
     }
 }

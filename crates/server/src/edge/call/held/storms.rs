@@ -30,7 +30,7 @@ impl Storms {
         place.await.map_err(|_| no_room_for("connections"))
     }
 
-    pub async fn end(&self, tenant: &Name, work: impl Future<Output = ()>) {
+    pub async fn end<T>(&self, tenant: &Name, work: impl Future<Output = T>) -> T {
         let _place = self.place(tenant).await;
         // So the thread asks the kernel between two batches, also if no end has to wait for anything.
         tokio::task::yield_now().await;

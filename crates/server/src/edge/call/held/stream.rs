@@ -1,34 +1,33 @@
 //! A response that is held open. After its guest's body, it carries what is published to its channels.
 
 use std::future::poll_fn;
-use std::pin::Pin;
 use std::sync::Arc;
-use std::task::{Context, Poll};
+use std::task::Poll;
 
 use bytes::Bytes;
-use http::header::{CONNECTION, CONTENT_LENGTH, TRAILER};
+use h2::SendStream;
+use http::header::{CONNECTION, CONTENT_ENCODING, CONTENT_LENGTH, TRAILER};
 use http::request::Parts;
 use http::{HeaderValue, Method, StatusCode, Version};
-use tokio::time::{Instant, Sleep, sleep};
 use torpor_fair::Permit;
 use torpor_grip::KeepAlive;
-use torpor_grip::hold::Hold;
+use torpor_grip::hold::{self, Hold};
 use torpor_model::call::{CallUid, Reply};
 use torpor_model::channel::MESSAGE_BYTES_MAX;
 use torpor_model::stream::Piece;
 use torpor_model::{Code, Name, Problem};
 
-use super::wire::{Transport, Wire};
+use super::outlet::{Http1, Outlet, Transport};
+use super::wire::Wire;
 use super::{Held, Holding, Wish, remove_headers, subscribe};
 use crate::edge::call::Download;
+use crate::edge::payload::Unwritten;
 use crate::edge::{Answer, ConnectionSlot, reply};
 use crate::sockets::Socket;
 
 pub(in crate::edge) struct HeldStream {
     socket: Socket,
     keep_alive: Option<KeepAlive>,
-    /// Only over HTTP/2.
-    timer: Option<Pin<Box<Sleep>>>,
     place: Option<Permit>,
     holding: Arc<Holding>,
     tenant: Name,
@@ -52,7 +51,9 @@ impl HeldStream {
                 return None;
             }
         };
-        remove_headers(answer.headers_mut(), |name| name.starts_with("grip-"));
+        remove_headers(answer.headers_mut(), |name| {
+            name.starts_with("grip-") || name == CONTENT_ENCODING
+        });
         status
             .and_then(|it| StatusCode::from_u16(it).ok())
             .inspect(|it| *answer.status_mut() = *it);
@@ -68,7 +69,7 @@ impl HeldStream {
         holding.put(&socket, &wish.service, std::mem::take(answer.body_mut()).into());
         subscribe(&socket, channels.into_iter().map(|it| (it, true)).collect()).await;
         let (holding, tenant) = (holding.clone(), wish.service.tenant.clone());
-        Some(Held::Stream(HeldStream { socket, keep_alive, timer: None, place, holding, tenant }))
+        Some(Held::Stream(HeldStream { socket, keep_alive, place, holding, tenant }))
     }
 
     pub(super) fn spawn(
@@ -77,50 +78,56 @@ impl HeldStream {
         transport: Box<dyn Transport>,
         keeps: impl Send + 'static,
     ) {
-        let HeldStream { socket, keep_alive, place, holding, tenant, .. } = self;
-        socket.runtime().clone().spawn(async move {
-            let (mut wire, _kept) =
-                (Wire::new(head, transport, socket, keep_alive), (keeps, place));
-            poll_fn(|context| {
-                while wire.pump(context) {
-                    std::task::ready!(wire.poll_read(context, |_| {}));
-                }
-                Poll::Ready(())
-            })
-            .await;
-            Box::pin(holding.storms.end(&tenant, wire.finish())).await;
-        });
+        self.socket.mailbox.with(|outbox| outbox.put_first(head));
+        self.socket.runtime().clone().spawn(self.serve(Http1(transport), keeps));
     }
 
-    /// The next piece of the body, over HTTP/2.
-    pub fn poll_piece(&mut self, context: &mut Context) -> Poll<Option<Bytes>> {
-        let mut piece = self.socket.mailbox.poll_take(context);
-        if let Some(KeepAlive { bytes, after }) = &self.keep_alive {
-            let timer = self.timer.get_or_insert_with(|| Box::pin(sleep(*after)));
-            if piece.is_pending() {
-                piece = timer.as_mut().poll(context).map(|()| Some(bytes.clone()));
+    /// After its head was sent.
+    pub async fn serve_http2(self, stream: SendStream<Unwritten>, keeps: impl Send) {
+        self.serve(stream, keeps).await
+    }
+
+    async fn serve(self, outlet: impl Outlet, keeps: impl Send) {
+        let HeldStream { socket, keep_alive, place, holding, tenant } = self;
+        let (mut wire, _kept) = (Wire::new(outlet, socket, keep_alive), (keeps, place));
+        poll_fn(|context| {
+            if wire.pump(context, |outbox| outbox.is_open()) {
+                std::task::ready!(wire.writer.outlet.poll_hang_up(context));
+                wire.socket.mailbox.with(|outbox| outbox.broke());
             }
-            if piece.is_ready() {
-                timer.as_mut().reset(Instant::now() + *after);
-            }
-        }
-        piece
+            Poll::Ready(())
+        })
+        .await;
+        Box::pin(holding.storms.end(&tenant, wire.finish())).await;
     }
 }
 
-/// Reads the instructions, and makes whole the body of a service that streams.
+/// Reads the instructions, and makes the body whole and plain.
 async fn gather(holding: &Holding, wish: &Wish, answer: &mut Answer) -> Result<Hold, Problem> {
-    let download = answer.extensions_mut().remove::<Arc<Download>>();
-    let hold = Hold::parse(&wish.response.headers).map_err(|why| {
+    let (download, headers) =
+        (answer.extensions_mut().remove::<Arc<Download>>(), &wish.response.headers);
+    let fault = |why| {
         wish.author.remark(format!("could not hold a response: {why}"), &holding.caller.inputs);
         Code::GuestTrapped.because(why)
-    })?;
+    };
+    let hold = Hold::parse(headers).map_err(fault)?;
+    let body = whole_body(holding, wish, answer, download).await?;
+    *answer.body_mut() = hold::plain_start(headers, body).map_err(fault)?;
+    Ok(hold)
+}
+
+async fn whole_body(
+    holding: &Holding,
+    wish: &Wish,
+    answer: &mut Answer,
+    download: Option<Arc<Download>>,
+) -> Result<Bytes, Problem> {
     let Some(download) = download else {
         // Its first fence may have failed.
         let is_failure = answer.status() != wish.response.status;
         return match is_failure.then(|| serde_json::from_slice(answer.body()).ok()).flatten() {
             Some(problem) => Err(problem),
-            None => Ok(hold),
+            None => Ok(std::mem::take(answer.body_mut())),
         };
     };
     let mut body = Vec::new();
@@ -131,6 +138,5 @@ async fn gather(holding: &Holding, wish: &Wish, answer: &mut Answer) -> Result<H
         }
         body.extend_from_slice(&piece);
     }
-    *answer.body_mut() = body.into();
-    Ok(hold)
+    Ok(body.into())
 }

@@ -1,28 +1,31 @@
-//! A WebSocket: its client's messages become calls, one call at a time, and it is not read meanwhile.
+//! Drives a WebSocket: gives its [`Inbox`] the client's bytes, and makes the calls that it asks for.
 
 use std::future::poll_fn;
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll};
+use std::time::Instant;
 
 use bytes::Bytes;
 use http::header::{CONNECTION, SEC_WEBSOCKET_ACCEPT, UPGRADE};
 use http::request::Parts;
 use http::{HeaderValue, StatusCode};
-use tokio::time::{Instant, Sleep, sleep_until};
+use tokio::time::{Sleep, sleep_until};
 use torpor_fair::Permit;
-use torpor_grip::frames::{Decoder, Received};
-use torpor_grip::{Conversation, DISCONNECT, Events, Orders};
-use torpor_model::call::{Call, Kind, Request, Response};
+use torpor_grip::connection::{Inbox, Next};
+use torpor_grip::{Conversation, Orders};
+use torpor_model::call::{Call, Kind, Reply, Response};
 use torpor_model::channel::Closure;
 use torpor_model::channel::socket_call::SocketCall;
 use torpor_model::{Outcome, ServiceId};
 
-use super::wire::{Transport, Wire};
+use super::calls::is_refusal;
+use super::debts::Debt;
+use super::outlet::{Http1, Transport};
+use super::wire::Wire;
 use super::{HELD_BYTES, Held, Holding, Wish, handshake, remove_headers, subscribe};
 use crate::edge::call::addressing::request;
 use crate::edge::call::cookies::Author;
-use crate::edge::connection::CLIENT_TIMEOUT;
 use crate::edge::{Answer, ConnectionSlot, turns};
 use crate::sockets::Socket;
 
@@ -36,14 +39,14 @@ struct Guest {
     holding: Arc<Holding>,
     service: ServiceId,
     conversation: Conversation,
+    debt: Debt,
 }
 
-/// What is read of a client.
-struct Reading {
-    decoder: Decoder,
-    /// For a large message, until its call has ended.
+struct Client {
+    wire: Wire<Http1>,
+    inbox: Inbox,
+    /// For what the inbox holds.
     permit: Permit,
-    /// When an unfinished message is overdue, or else when the guest wants a call.
     timer: Option<Pin<Box<Sleep>>>,
 }
 
@@ -71,7 +74,7 @@ impl WebSocket {
         let conversation = Conversation::new(handshake, call, &wish.response.headers);
         let (socket, place) = holding.open(wish, conversation.held_bytes(), (head, slot));
         let (holding, service) = (holding.clone(), wish.service.clone());
-        let mut guest = Guest { holding, service, conversation };
+        let mut guest = Guest { debt: holding.debts.incur(), holding, service, conversation };
         guest.obey(&wish.response, &wish.author, &socket).await;
         Some(Held::WebSocket(WebSocket { socket, guest, place }))
     }
@@ -89,120 +92,151 @@ impl WebSocket {
         let WebSocket { socket, mut guest, place } = self;
         let runtime = socket.runtime().clone();
         let _context = runtime.enter();
-        let keep_alive = Some(guest.conversation.keep_alive.clone());
-        let mut wire = Wire::new(head, transport, socket, keep_alive);
+        socket.mailbox.with(|outbox| outbox.put_first(head));
+        let wire = Wire::new(Http1(transport), socket, None);
         let permit = guest.holding.caller.room.bodies.open(Some(guest.service.tenant.clone()));
-        let mut reading = Reading { decoder: Decoder::default(), permit, timer: None };
+        let mut client = Client { wire, inbox: Inbox::default(), permit, timer: None };
+        client.call_ended(false, &guest.conversation);
         // What is boxed takes no room while the connection is idle.
         runtime.spawn(async move {
             let _kept = (keeps, place);
-            let last = loop {
-                reading.rest(&guest.conversation);
-                match poll_fn(|context| reading.poll(&mut wire, context)).await {
-                    Some(received) if received.end.is_none() => {
-                        Box::pin(guest.take_in_turn(received, &mut wire)).await
-                    }
-                    last => break last.map(Box::new),
+            loop {
+                match poll_fn(|context| client.poll(context)).await {
+                    Next::Messages(events) => Box::pin(guest.tell(events, &mut client)).await,
+                    Next::Close(event) => Box::pin(guest.tell_close(event, &mut client)).await,
+                    Next::End => break,
                 }
-            };
-            let (holding, tenant) = (guest.holding.clone(), guest.service.tenant.clone());
-            let part = async move { Box::pin(guest.part(last, wire)).await };
-            Box::pin(holding.storms.end(&tenant, part)).await;
+            }
+            let last = client.wire.socket.mailbox.with(|outbox| client.inbox.last_event(outbox));
+            drop((client.inbox, client.permit));
+            Box::pin(guest.part(last, client.wire.finish())).await;
+        });
+    }
+
+    /// Its client has left before it got the handshake's answer.
+    pub(super) fn abandon(self, keeps: impl Send + 'static) {
+        let WebSocket { socket, guest, place } = self;
+        let last = socket.mailbox.with(|outbox| Inbox::default().last_event(outbox));
+        socket.runtime().spawn(async move {
+            let _kept = (keeps, place);
+            guest.part(last, async {}).await
         });
     }
 }
 
-impl Reading {
-    /// For when no call is under way.
-    fn rest(&mut self, conversation: &Conversation) {
-        self.reserve(0);
-        let wait = match self.decoder.held_bytes() {
-            0 => conversation.poll_after,
-            _ => Some(CLIENT_TIMEOUT),
-        };
-        self.timer = wait.map(|it| Box::pin(sleep_until(Instant::now() + it)));
-    }
-
-    fn reserve(&mut self, more_bytes: usize) -> bool {
-        let wanted = (self.decoder.held_bytes() + more_bytes).saturating_sub(HELD_BYTES / 4);
-        match self.permit.units() {
-            units if units < wanted => return self.permit.try_grow(wanted - units),
-            units if units > wanted => self.permit.shrink(units - wanted),
-            _ => {}
-        }
-        true
-    }
-
-    /// What the guest is to hear next, which is nothing if it only wants a call. None once the connection has ended.
-    fn poll(&mut self, wire: &mut Wire, context: &mut Context) -> Poll<Option<Received>> {
-        while wire.pump(context) {
-            let was_idle = self.decoder.held_bytes() == 0;
-            if self.timer.as_mut().is_some_and(|it| it.as_mut().poll(context).is_ready()) {
-                let end = (!was_idle).then_some(Err(Closure::SLOW));
-                return Poll::Ready(Some(Received { end, ..Received::default() }));
+impl Client {
+    /// Writes and reads what it can. It is never ready during a call.
+    fn poll(&mut self, context: &mut Context) -> Poll<Next> {
+        let Client { wire, inbox, permit, timer } = self;
+        loop {
+            let (next, wants_bytes) = wire.pump(context, |outbox| {
+                (inbox.poll(outbox, Instant::now()), inbox.wants_bytes(outbox))
+            });
+            if let Some(next) = next {
+                return Poll::Ready(next);
             }
-            // A client that does not read gets no further answers to pile up.
-            if wire.socket.mailbox.has_own() {
+            if wants_bytes
+                && let Poll::Ready(pongs) =
+                    wire.writer.outlet.poll_read(context, |bytes| inbox.receive(bytes))
+            {
+                wire.socket.mailbox.with(|outbox| match reserve(permit, inbox) {
+                    true => outbox.put(pongs),
+                    false => outbox.close(Closure::OVERLOADED),
+                });
+                continue;
+            }
+            let due = inbox.due().map(Into::into);
+            if timer.as_ref().map(|it| it.deadline()) != due {
+                *timer = due.map(|it| Box::pin(sleep_until(it)));
+            }
+            if timer.as_mut().is_none_or(|it| it.as_mut().poll(context).is_pending()) {
                 return Poll::Pending;
             }
-            let mut received = Received::default();
-            ready!(wire.poll_read(context, |bytes| self.decoder.decode(bytes, &mut received)));
-            wire.socket.mailbox.put(std::mem::take(&mut received.pongs).into());
-            if !self.reserve(received.messages.len()) {
-                wire.socket.mailbox.close(Closure::OVERLOADED);
-            } else if !received.messages.is_empty() || received.end.is_some() {
-                return Poll::Ready(Some(received));
-            } else if was_idle && self.decoder.held_bytes() > 0 {
-                self.timer = Some(Box::pin(sleep_until(Instant::now() + CLIENT_TIMEOUT)));
-            } else if !was_idle && self.decoder.held_bytes() == 0 {
-                self.timer = None;
-            }
         }
-        Poll::Ready(None)
+    }
+
+    /// Goes on while a call lasts.
+    async fn beside<T>(&mut self, call: impl Future<Output = T>) -> T {
+        let mut call = pin!(call);
+        poll_fn(|context| {
+            assert!(self.poll(context).is_pending(), "a socket has one call at a time");
+            call.as_mut().poll(context)
+        })
+        .await
+    }
+
+    fn call_ended(&mut self, was_refused: bool, conversation: &Conversation) {
+        self.wire.socket.mailbox.with(|outbox| {
+            self.inbox.call_ended(was_refused, conversation.poll_after, outbox, Instant::now())
+        });
+        self.wire.set_keep_alive(&conversation.keep_alive);
+        reserve(&mut self.permit, &self.inbox);
     }
 }
 
+/// Returns whether there is room for what the inbox holds.
+fn reserve(permit: &mut Permit, inbox: &Inbox) -> bool {
+    let wanted = inbox.held_bytes().saturating_sub(HELD_BYTES / 4);
+    match permit.units() {
+        units if units < wanted => return permit.try_grow(wanted - units),
+        units if units > wanted => permit.shrink(units - wanted),
+        _ => {}
+    }
+    true
+}
+
 impl Guest {
-    fn call(&self, request: Request) -> Call {
-        Call::new(Kind::Socket(self.conversation.call), self.service.clone(), request)
+    /// None if it wants no further calls.
+    fn call(&self, events: Bytes) -> Option<Call> {
+        let Guest { conversation, service, .. } = self;
+        let (kind, request) = (Kind::Socket(conversation.call), conversation.request(events));
+        (!conversation.is_detached).then(|| Call::new(kind, service.clone(), request))
+    }
+
+    async fn tell(&mut self, events: Bytes, client: &mut Client) {
+        if let Some(call) = self.call(events) {
+            let answered = client.beside(async {
+                self.wait_for_turn().await;
+                self.holding.caller.call(call).await
+            });
+            match answered.await {
+                (Reply { outcome: Outcome::Success(response), .. }, author) => {
+                    self.obey(&response, &author, &client.wire.socket).await
+                }
+                (Reply { outcome: Outcome::Problem(problem), .. }, _) => {
+                    client.wire.socket.mailbox.close(Closure::after(&problem))
+                }
+            }
+        }
+        client.call_ended(false, &self.conversation);
+    }
+
+    /// Tries once, as its client waits. A refused close stays owed.
+    async fn tell_close(&mut self, event: Bytes, client: &mut Client) {
+        let mut was_refused = false;
+        if let Some(call) = self.call(event) {
+            let Holding { storms, caller, .. } = &*self.holding;
+            let (reply, author) =
+                client.beside(storms.end(&self.service.tenant, caller.call_once(call))).await;
+            was_refused = is_refusal(&reply);
+            match reply.outcome {
+                Outcome::Success(it) => self.obey(&it, &author, &client.wire.socket).await,
+                Outcome::Problem(_) if was_refused => {}
+                Outcome::Problem(it) => client.wire.socket.mailbox.close(Closure::after(&it)),
+            }
+        }
+        client.call_ended(was_refused, &self.conversation);
     }
 
     /// Thousands of clients may answer one publish.
-    async fn take_in_turn(&mut self, received: Received, wire: &mut Wire) {
+    async fn wait_for_turn(&self) {
         turns::note(Some(&self.service.tenant));
-        wire.beside(turns::wait(self.service.tenant.clone())).await;
-        self.take(received, wire).await;
-    }
-
-    /// Returns whether that had the connection's last event.
-    async fn take(
-        &mut self,
-        Received { mut messages, end, .. }: Received,
-        wire: &mut Wire,
-    ) -> bool {
-        let has_close = matches!(end, Some(Ok(_)));
-        end.iter().flatten().for_each(|closure| messages.push_close(closure));
-        if !(self.conversation.is_detached || (messages.is_empty() && end.is_some())) {
-            let request = self.conversation.request(messages.into_body());
-            match wire.beside(self.holding.caller.call(self.call(request))).await {
-                (Outcome::Success(response), author) => {
-                    self.obey(&response, &author, &wire.socket).await
-                }
-                (Outcome::Problem(problem), _) => {
-                    wire.socket.mailbox.close(Closure::after(&problem))
-                }
-            }
-            wire.set_keep_alive(&self.conversation.keep_alive);
-        }
-        if let Some(Ok(closure) | Err(closure)) = end {
-            wire.socket.mailbox.close(closure);
-        }
-        has_close
+        turns::wait(self.service.tenant.clone()).await;
     }
 
     async fn obey(&mut self, response: &Response, author: &Author, socket: &Socket) {
-        match self.conversation.hear(response) {
-            Ok(Orders { subscriptions, frames, close }) => {
+        match self.hear(response).await {
+            Ok(Orders { subscriptions, frames, close, .. }) => {
                 self.holding.put(socket, &self.service, frames);
                 close.into_iter().for_each(|closure| socket.mailbox.close(closure));
                 subscribe(socket, subscriptions).await;
@@ -214,28 +248,26 @@ impl Guest {
         }
     }
 
-    /// Tells the guest what came `last`, and how the connection has ended, unless it knows, or no call could reach it.
-    async fn part(mut self, last: Option<Box<Received>>, mut wire: Wire) {
-        let has_heard_close = match last {
-            Some(received) => self.take(*received, &mut wire).await,
-            None => false,
+    /// The thread's other tasks run between two steps.
+    async fn hear(&mut self, response: &Response) -> Result<Orders, String> {
+        let mut orders = self.conversation.hear(response)?;
+        while !orders.is_complete() {
+            tokio::task::yield_now().await;
+            self.wait_for_turn().await;
+            self.conversation.hear_more(&mut orders)?;
+        }
+        Ok(orders)
+    }
+
+    /// Tells it the `last` event, while the connection is finished.
+    async fn part(self, last: Option<Bytes>, finish: impl Future<Output = ()>) {
+        let call = last.and_then(|event| self.call(event));
+        let Guest { holding, service, debt, .. } = self;
+        let pay = async {
+            let Some(call) = call else { return drop(debt) };
+            let once = || async { is_refusal(&holding.caller.call_once(call.clone()).await.0) };
+            debt.pay(&service, &holding.storms, once).await
         };
-        let last = match wire.socket.mailbox.closure() {
-            _ if has_heard_close || self.conversation.is_detached => None,
-            None => Some(DISCONNECT),
-            Some(it) if [Closure::DELETED, Closure::SUSPENDED, Closure::MOVED].contains(&it) => {
-                None
-            }
-            Some(closure) => {
-                let mut events = Events::default();
-                events.push_close(&closure);
-                Some(events.into_body())
-            }
-        };
-        let tell = async {
-            let request = self.conversation.request(last?);
-            Some(self.holding.caller.call(self.call(request)).await)
-        };
-        tokio::join!(wire.finish(), tell);
+        holding.storms.end(&service.tenant, async { tokio::join!(finish, pay) }).await;
     }
 }

@@ -1,144 +1,101 @@
-//! A held connection of HTTP/1: writes what its mailbox gets, and keeps it from being silent.
+//! Writes a held connection's [`Outbox`] to its [`Outlet`], and gives it the time.
 
 use std::future::poll_fn;
 use std::io;
-use std::mem::MaybeUninit;
-use std::pin::{Pin, pin};
+use std::pin::Pin;
 use std::task::{Context, Poll, ready};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use bytes::Bytes;
-use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
-use tokio::time::{Instant, Sleep, sleep, timeout};
+use tokio::time::{Sleep, sleep};
 use torpor_grip::KeepAlive;
-use torpor_model::channel::Closure;
+use torpor_grip::connection::{Outbox, State};
 
-use crate::edge::connection::CLIENT_TIMEOUT;
+use super::outlet::Outlet;
 use crate::sockets::Socket;
 
-const READ_BYTES: usize = 16 << 10;
-/// For what is left to write after a close, and then for the client to hang up.
-const FAREWELL_MAX: Duration = Duration::from_secs(10);
-const LINGER_MAX: Duration = Duration::from_secs(2);
-
-pub(in crate::edge) trait Transport: AsyncRead + AsyncWrite + Send + Unpin {}
-
-impl<T: AsyncRead + AsyncWrite + Send + Unpin> Transport for T {}
-
-pub(super) struct Wire {
-    transport: Box<dyn Transport>,
+pub(super) struct Wire<O> {
     pub socket: Socket,
-    pub keep_alive: Option<KeepAlive>,
-    /// It is moved only when it rings, so that a write costs no timer.
-    timer: Pin<Box<Sleep>>,
-    wrote_at: Instant,
-    is_flushed: bool,
-    blocked_since: Option<Instant>,
-    pub is_broken: bool,
+    pub writer: Writer<O>,
 }
 
-impl Wire {
-    pub fn new(
-        head: Bytes,
-        transport: Box<dyn Transport>,
-        socket: Socket,
-        keep_alive: Option<KeepAlive>,
-    ) -> Wire {
-        socket.mailbox.put_first(head);
-        let (timer, wrote_at) = (Box::pin(sleep(Duration::ZERO)), Instant::now());
-        let (is_flushed, blocked_since, is_broken) = (true, None, false);
-        Wire {
-            transport,
-            socket,
-            keep_alive,
-            timer,
-            wrote_at,
-            is_flushed,
-            blocked_since,
-            is_broken,
-        }
+pub(super) struct Writer<O> {
+    pub outlet: O,
+    timer: Pin<Box<Sleep>>,
+    is_flushed: bool,
+}
+
+impl<O: Outlet> Wire<O> {
+    pub fn new(outlet: O, socket: Socket, keep_alive: Option<KeepAlive>) -> Wire<O> {
+        socket.mailbox.with(|outbox| outbox.set_keep_alive(keep_alive));
+        let timer = Box::pin(sleep(Duration::ZERO));
+        Wire { socket, writer: Writer { outlet, timer, is_flushed: true } }
     }
 
     pub fn set_keep_alive(&mut self, keep_alive: &KeepAlive) {
-        if self.keep_alive.as_ref() != Some(keep_alive) {
-            self.keep_alive = Some(keep_alive.clone());
-            self.timer.as_mut().reset(Instant::now());
+        if self.socket.mailbox.with(|outbox| outbox.set_keep_alive(Some(keep_alive.clone()))) {
+            self.writer.timer.as_mut().reset(Instant::now().into());
         }
     }
 
-    /// Writes what it can. Returns whether the connection goes on.
-    pub fn pump(&mut self, context: &mut Context) -> bool {
-        while self.timer.as_mut().poll(context).is_ready() {
-            self.ring();
-        }
-        let is_blocked = self.poll_write(context).is_pending();
-        self.blocked_since = is_blocked.then(|| self.blocked_since.unwrap_or_else(Instant::now));
-        !self.is_broken && self.socket.mailbox.closure().is_none()
-    }
-
-    fn ring(&mut self) {
-        let (now, mut next) = (Instant::now(), Instant::now() + CLIENT_TIMEOUT);
-        if self.blocked_since.is_some_and(|it| now - it.max(self.wrote_at) >= CLIENT_TIMEOUT) {
-            self.socket.mailbox.close(Closure::SLOW);
-        }
-        if let Some(KeepAlive { bytes, after }) = &self.keep_alive {
-            let is_due = now >= self.wrote_at + *after;
-            if is_due && self.blocked_since.is_none() {
-                self.socket.mailbox.put(bytes.clone());
-            }
-            next = next.min(if is_due { now } else { self.wrote_at } + *after);
-        }
-        self.timer.as_mut().reset(next);
-    }
-
-    /// Is ready once all is written, or nothing can be.
-    fn poll_write(&mut self, context: &mut Context) -> Poll<()> {
-        let Wire { transport, socket, wrote_at, is_flushed, is_broken, .. } = self;
-        if *is_broken {
-            return Poll::Ready(());
-        }
-        let mut written = ready!(socket.mailbox.poll_drain(context, |context, slices| {
-            let written = ready!(Pin::new(&mut *transport).poll_write_vectored(context, slices))?;
-            (*wrote_at, *is_flushed) = (Instant::now(), false);
-            Poll::Ready(if written > 0 {
-                Ok(written)
-            } else {
-                Err(io::ErrorKind::WriteZero.into())
-            })
-        }));
-        if written.is_ok() && !*is_flushed {
-            written = ready!(Pin::new(transport).poll_flush(context));
-        }
-        (*is_flushed, *is_broken) = (true, written.is_err());
-        Poll::Ready(())
-    }
-
-    /// Gives `take` one read. The buffer is the thread's stack, so that an idle connection has none.
-    pub fn poll_read(&mut self, context: &mut Context, take: impl FnOnce(&mut [u8])) -> Poll<()> {
-        let mut space = [MaybeUninit::uninit(); READ_BYTES];
-        let mut buffer = ReadBuf::uninit(&mut space);
-        match ready!(Pin::new(&mut self.transport).poll_read(context, &mut buffer)) {
-            Ok(()) if !buffer.filled().is_empty() => take(buffer.filled_mut()),
-            _ => self.is_broken = true,
-        }
-        Poll::Ready(())
-    }
-
-    /// Goes on writing while `work` lasts.
-    pub async fn beside<T>(&mut self, work: impl Future<Output = T>) -> T {
-        let mut work = pin!(work);
-        poll_fn(|context| {
-            self.pump(context);
-            work.as_mut().poll(context)
+    /// Writes what it can, and then shows `look` what is left.
+    pub fn pump<T>(&mut self, context: &mut Context, look: impl FnOnce(&mut Outbox) -> T) -> T {
+        self.socket.mailbox.watch(context, |outbox, context| {
+            self.writer.pump(outbox, context);
+            look(outbox)
         })
-        .await
     }
 
-    pub async fn finish(mut self) {
-        let is_written = timeout(FAREWELL_MAX, poll_fn(|context| self.poll_write(context))).await;
-        drop(self.socket);
-        if is_written.is_ok() && !self.is_broken {
-            let _it_may_be_gone = timeout(LINGER_MAX, self.transport.shutdown()).await;
+    /// For one that is no longer open. It counts as no subscriber while its client takes the rest.
+    pub async fn finish(self) {
+        let Wire { socket, mut writer } = self;
+        let (mailbox, mut is_sending) = (socket.mailbox.clone(), true);
+        drop(socket);
+        let mut flush = |outbox: &mut Outbox, context: &mut Context| {
+            // The client may be blocked in a write, or may have shut only its own side.
+            is_sending = is_sending && writer.outlet.poll_hang_up(context).is_pending();
+            writer.pump(outbox, context);
+            if outbox.state().is_over() {
+                Poll::Ready(outbox.state().clone())
+            } else {
+                Poll::Pending
+            }
+        };
+        match poll_fn(|context| mailbox.watch(context, &mut flush)).await {
+            State::Closed(_) => writer.outlet.end().await,
+            State::Broken(Some(_)) => writer.outlet.reset(),
+            // A client that has shut only its own side still gets what the kernel has.
+            _ => {}
         }
+    }
+}
+
+impl<O: Outlet> Writer<O> {
+    fn pump(&mut self, outbox: &mut Outbox, context: &mut Context) {
+        while !outbox.state().is_over() {
+            match self.poll_write(outbox, context) {
+                Poll::Ready(Ok(())) => outbox.flushed(),
+                Poll::Ready(Err(_)) => outbox.broke(),
+                Poll::Pending => outbox.blocked(Instant::now()),
+            }
+            if self.timer.as_mut().poll(context).is_pending() {
+                return;
+            }
+            self.timer.as_mut().reset(outbox.tick(Instant::now()).into());
+        }
+    }
+
+    fn poll_write(&mut self, outbox: &mut Outbox, context: &mut Context) -> Poll<io::Result<()>> {
+        while outbox.unwritten().len() > 0 {
+            match ready!(self.outlet.poll_write(context, outbox))? {
+                0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
+                bytes => outbox.wrote(bytes, Instant::now()),
+            }
+            self.is_flushed = false;
+        }
+        if !self.is_flushed {
+            ready!(self.outlet.poll_flush(context))?;
+            self.is_flushed = true;
+        }
+        Poll::Ready(Ok(()))
     }
 }
