@@ -39,7 +39,7 @@ Nothing is retransmitted. A gap, a silence, a broken link and a new leader all l
 - **A deposed leader** could succeed without a subscriber that has joined its successor. So each publish waits for a round of heartbeats, [before its deliveries](bugs/unsubscribing-hid-a-gap.md). Publishes share rounds, and no clock is involved.
 - **A young term's first publish** would close the sockets of every node that has yet to join, which far nodes do only at their next renewal. So it first tells all members, and waits 200 ms.
 - **A publish is sent again** after an election, within its fence, and entries know a repeat by its token. Otherwise each move of a shard would fail the publishes in flight, and their guests would close their connections.
-  An entry remembers tokens for 8 s, and a delivery that is 3 s late counts as missed.
+  An entry remembers tokens for 10 s, and a delivery that is 3 s late counts as missed.
 - **Subscriptions go by channel,** and not by service as first planned. With a channel for each user, a publish would otherwise go to every node.
 - **Deletions and suspensions** are read, and not pushed: an entry reads a service's route after each join, and when the leader hints at it. A pushed order could be lost with its leader.
 

@@ -97,6 +97,8 @@ pub(crate) enum Signal {
     HangUp(RequestId),
     /// A guest publishes, with this fence.
     Publish(HostCallId, Box<(ServiceId, Arc<Route>, Vec<Item>)>, Instant),
+    /// A guest's publish has a later fence.
+    RefencePublish(HostCallId, Instant),
     /// A host call has its result.
     Answer(HostCallId, HostResult),
     LeaseLapsed(GroupId),

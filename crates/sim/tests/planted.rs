@@ -49,6 +49,7 @@ fn likeliest(bug: Bug) -> (Scenario, Option<u16>) {
         }
         Bug::TrustOldCursor | Bug::IgnoreGap | Bug::DeliverRepeats => Scenario::Channels,
         Bug::LeaveAtDeposedRelay | Bug::SocketsBeyondQuota => Scenario::Channels,
+        Bug::PublishKeepsFirstFence => Scenario::Channels,
         Bug::ListingWithoutParts | Bug::UnheldParts => Scenario::Sites,
         Bug::ShortOwnersReceipt | Bug::WriteWithoutReceipt => Scenario::Stores,
         Bug::RetryLiveAttempts | Bug::ResumptionForgetsJobs | Bug::TickWithoutJob => Scenario::Jobs,

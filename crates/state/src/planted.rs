@@ -363,6 +363,8 @@ bugs! {
     SocketOutlivesService,
     /// An entry closes no socket for its tenant's quota.
     SocketsBeyondQuota,
+    /// A guest's publish gets no later fence.
+    PublishKeepsFirstFence,
     /// A deploy is taken while a restore fills its service.
     DeployEndsRestore,
     /// A restore that another has replaced still puts its release in.

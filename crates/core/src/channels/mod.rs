@@ -40,6 +40,8 @@ pub(crate) use self::subscribers::Subscribers;
 pub const RENEW_AFTER: Duration = Duration::from_secs(10);
 /// A relay waits so long for a node to confirm a publish, and then goes on without it.
 const CONFIRM_WITHIN: Duration = Duration::from_secs(1);
+/// However often it is fenced, no relay sends a publish later than this. An election fits in it.
+const PUBLISH_WITHIN: Duration = Duration::from_secs(4);
 /// From its sending. A delivery that comes later counts as missed, so that an entry need not remember publishes for long.
 const DELIVER_WITHIN: Duration = Duration::from_secs(3);
 

@@ -1,6 +1,7 @@
 //! The publishes that this node has made, until a relay has answered each.
 //!
-//! One is sent again after an election or a silence, for as long as its fence allows. Entries know a repeat by its token.
+//! One is sent again after an election or a silence, for as long as its fence allows. A guest's gets a later fence
+//! whenever one has passed, as a write does. Entries know a repeat by its token.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,7 +12,7 @@ use torpor_model::host_call::HostCallId;
 use torpor_model::{Code, Instant, Problem, ServiceId};
 use torpor_state::map::NodeId;
 
-use super::{CONFIRM_WITHIN, Publish};
+use super::{CONFIRM_WITHIN, PUBLISH_WITHIN, Publish};
 use crate::config::LEASE;
 use crate::event::RequestId;
 
@@ -39,6 +40,8 @@ pub(crate) enum Attempt {
 pub(crate) struct Publisher {
     /// By the numbers of their tokens, and so in the order in which they were made.
     pending: BTreeMap<u64, Pending>,
+    /// The numbers of those that guests have made.
+    guests: BTreeMap<HostCallId, u64>,
     bytes: Tally,
     /// Those that are to be sent in this poll.
     due: Vec<u64>,
@@ -47,8 +50,10 @@ pub(crate) struct Publisher {
 pub(crate) struct Pending {
     asker: Asker,
     pub publish: Arc<Publish>,
-    pub made_at: Instant,
+    pub fenced_at: Instant,
     pub fence: Instant,
+    /// It gets no later fence than this.
+    last_fence: Instant,
     /// The leader and term of the last attempt, and its time.
     sent: Option<((NodeId, u64), Instant)>,
     attempts: u32,
@@ -81,14 +86,32 @@ impl Publisher {
         }
         self.bytes.hold(tenant, publish.bytes());
         let (publish, fence) = (Arc::new(publish), fence.min(now + LEASE));
-        let pending = Pending { asker, publish, made_at: now, fence, sent: None, attempts: 0 };
+        let last_fence = match asker {
+            Asker::Guest(id) => {
+                self.guests.insert(id, number);
+                now + PUBLISH_WITHIN
+            }
+            Asker::Control(_) => fence,
+        };
+        let pending =
+            Pending { asker, publish, fenced_at: now, fence, last_fence, sent: None, attempts: 0 };
         self.pending.insert(number, pending);
         self.due.push(number);
         Ok(())
     }
 
+    /// The relay may have dropped it for its earlier fence, so it is sent again.
+    pub fn refence(&mut self, id: HostCallId, fence: Instant, now: Instant) {
+        let Some(&number) = self.guests.get(&id) else { return };
+        let pending = self.pending.get_mut(&number).expect("they end together");
+        (pending.fence, pending.fenced_at) = (fence.min(now + LEASE).min(pending.last_fence), now);
+        self.due.push(number);
+    }
+
     /// Offers each that is due to `send`.
     pub fn poll(&mut self, mut send: impl FnMut(&Pending) -> Attempt, now: Instant) {
+        self.due.sort_unstable();
+        self.due.dedup();
         self.due.retain(|number| {
             let Some(pending) = self.pending.get_mut(number).filter(|it| now < it.fence) else {
                 return false;
@@ -105,7 +128,16 @@ impl Publisher {
         &mut self,
         number: u64,
         result: Result<u64, Problem>,
+        now: Instant,
     ) -> Option<(Asker, Arc<Publish>, Result<u64, Problem>)> {
+        let pending = self.pending.get_mut(&number)?;
+        let is_late = result.as_ref().is_err_and(|it| it.code == late().code);
+        if is_late && matches!(pending.asker, Asker::Guest(_)) && now < pending.last_fence {
+            // A relay answers each attempt once at most, so this one is off the books.
+            pending.attempts = pending.attempts.saturating_sub(1);
+            pending.sent = pending.sent.filter(|_| pending.attempts > 0);
+            return None;
+        }
         let pending = self.remove(number)?;
         // A refusal says nothing of another attempt.
         let result = result.map_err(|it| if pending.attempts > 1 { unknown() } else { it });
@@ -114,6 +146,9 @@ impl Publisher {
 
     fn remove(&mut self, number: u64) -> Option<Pending> {
         let pending = self.pending.remove(&number)?;
+        if let Asker::Guest(id) = pending.asker {
+            self.guests.remove(&id);
+        }
         self.bytes.release(&pending.publish.service.tenant, pending.publish.bytes());
         Some(pending)
     }
@@ -128,8 +163,8 @@ impl Publisher {
         let mut overdue = Vec::new();
         for (number, pending) in &self.pending {
             match pending.sent {
-                None if now >= pending.fence => overdue.push((*number, leaderless())),
-                Some(_) if now >= pending.fence + ANSWER_WITHIN => {
+                None if now >= pending.last_fence => overdue.push((*number, leaderless())),
+                Some(_) if now >= pending.last_fence.max(pending.fence + ANSWER_WITHIN) => {
                     overdue.push((*number, unknown()))
                 }
                 Some((leader, at))
@@ -145,6 +180,11 @@ impl Publisher {
 
 pub(crate) fn leaderless() -> Problem {
     Code::ShardUnavailable.because("the service's shard has no leader that answers")
+}
+
+/// A relay has dropped it for its fence.
+pub(super) fn late() -> Problem {
+    Code::ShardUnavailable.because("the service's shard could not send the publish in time")
 }
 
 fn unknown() -> Problem {

@@ -18,6 +18,7 @@ use torpor_state::map::{GroupId, NodeId, RecoveryEpoch};
 use torpor_state::planted::{Bug, Planted};
 use torpor_state::{Incarnation, Token};
 
+use super::publisher::late;
 use super::{
     CONFIRM_WITHIN, ChannelMessage, Cursor, DELIVER_WITHIN, FromEntry, FromRelay, Publish,
     RENEW_AFTER, Topic,
@@ -50,8 +51,8 @@ pub(crate) struct Relay {
     unanswered: BTreeMap<NodeId, (u64, Vec<Topic>)>,
     /// By serial.
     open: BTreeMap<u64, Open>,
-    /// Of all those, and of the gathered ones.
-    tokens: BTreeSet<Token>,
+    /// Of all those, and of the gathered ones: the latest fence that each has come with.
+    fences: BTreeMap<Token, Instant>,
     bytes: Tally,
     /// The last such number, and those up to which a quorum was asked to confirm the leader, and has done so.
     queued: u64,
@@ -67,8 +68,8 @@ enum Gathering {
     Over,
 }
 
-/// With its publisher and its fence.
-type Unsent = (NodeId, Arc<Publish>, Instant);
+/// With its publisher.
+type Unsent = (NodeId, Arc<Publish>);
 
 struct Session {
     incarnation: Incarnation,
@@ -113,7 +114,7 @@ impl Relay {
             unsent: VecDeque::new(),
             unanswered: BTreeMap::new(),
             open: BTreeMap::new(),
-            tokens: BTreeSet::new(),
+            fences: BTreeMap::new(),
             bytes: Tally::default(),
             queued: 0,
             asked: 0,
@@ -123,7 +124,7 @@ impl Relay {
     }
 
     pub fn len(&self) -> usize {
-        self.tokens.len()
+        self.fences.len()
     }
 
     /// `members` are told of a young term.
@@ -135,7 +136,8 @@ impl Relay {
         now: Instant,
     ) {
         let (token, tenant) = (publish.token, &publish.service.tenant);
-        if self.tokens.contains(&token) {
+        if let Some(earlier) = self.fences.get_mut(&token) {
+            *earlier = fence.max(*earlier);
             return;
         }
         if !self.bytes.has_room_for(tenant, publish.bytes(), OPEN_BYTES_MAX) {
@@ -143,14 +145,14 @@ impl Relay {
             return self.outbox.push((publisher, ChannelMessage::Published { token, result }));
         }
         self.bytes.hold(tenant, publish.bytes());
-        self.tokens.insert(token);
+        self.fences.insert(token, fence);
         if matches!(self.gathering, Gathering::Unbegun) && now - self.began < RENEW_AFTER * 3 / 2 {
             self.gathering = Gathering::Until(now + GATHER_FOR, Vec::new());
             self.announce(members);
         }
         match &mut self.gathering {
-            Gathering::Until(_, gathered) => gathered.push((publisher, publish, fence)),
-            _ => self.queue((publisher, publish, fence)),
+            Gathering::Until(_, gathered) => gathered.push((publisher, publish)),
+            _ => self.queue((publisher, publish)),
         }
     }
 
@@ -165,9 +167,11 @@ impl Relay {
         self.outbox.extend(absent.map(|node| (node, ChannelMessage::Leads { group, term })));
     }
 
-    fn send(&mut self, (publisher, publish, fence): Unsent, now: Instant) {
-        if now >= fence {
-            return self.forget(&publish);
+    fn send(&mut self, (publisher, publish): Unsent, now: Instant) {
+        if now >= self.fences[&publish.token] {
+            self.forget(&publish);
+            let (token, result) = (publish.token, Err(late()));
+            return self.outbox.push((publisher, ChannelMessage::Published { token, result }));
         }
         self.cursor.serial += 1;
         let mut awaited = Vec::new();
@@ -188,7 +192,7 @@ impl Relay {
     }
 
     fn forget(&mut self, publish: &Publish) {
-        self.tokens.remove(&publish.token);
+        self.fences.remove(&publish.token);
         self.bytes.release(&publish.service.tenant, publish.bytes());
     }
 
@@ -266,7 +270,10 @@ impl Relay {
 
     fn was_missed(&self, topic: Topic, cursor: Option<Cursor>) -> bool {
         let own = self.cursor;
-        let since = match cursor.filter(|it| it.recovery_epoch == own.recovery_epoch) {
+        // A recovery replaces each shard that may have lost anything.
+        let has_same_past =
+            |it: &Cursor| it.group == own.group || it.recovery_epoch == own.recovery_epoch;
+        let since = match cursor.filter(has_same_past) {
             Some(it) if (it.group, it.term) == (own.group, own.term) => it.serial,
             Some(it) if it.epoch == self.first_epoch || self.planted.has(Bug::TrustOldCursor) => 0,
             _ => return cursor.is_some(),
@@ -318,6 +325,13 @@ impl Relay {
         (self.cursor.epoch, self.must_raise) = (epoch, false);
         self.tell_all(FromRelay::Raised);
         self.answer_done();
+    }
+
+    /// A recovery has spared its shard. So the successors of a later split can trust its cursors too.
+    pub fn outlast(&mut self, recovery_epoch: RecoveryEpoch) {
+        if std::mem::replace(&mut self.cursor.recovery_epoch, recovery_epoch) != recovery_epoch {
+            self.tell_all(FromRelay::Raised);
+        }
     }
 
     /// A number for [`Relay::confirmed`], if a quorum is to be asked now. Publishes that come meanwhile share the next round.

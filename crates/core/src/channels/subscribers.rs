@@ -17,8 +17,8 @@ use torpor_state::{Incarnation, ShardResponse};
 
 use super::session::Session;
 use super::{
-    ChannelEffect, ChannelEvent, ChannelMessage, Cursor, Delivery, DeliveryId, FromEntry,
-    FromRelay, Publish, SocketId, Topic,
+    ChannelEffect, ChannelEvent, ChannelMessage, Cursor, DELIVER_WITHIN, Delivery, DeliveryId,
+    FromEntry, FromRelay, PUBLISH_WITHIN, Publish, SocketId, Topic,
 };
 use crate::config::TICK;
 use crate::tenancy::meter::Payer;
@@ -29,7 +29,7 @@ const NODE_SUBSCRIPTIONS_MAX: usize = 1 << 18;
 /// A delivery is confirmed after this at the latest, so that one tenant's backlog ends no session.
 const DRIVER_WAIT: Duration = Duration::from_millis(200);
 /// Longer than a publish is sent again, and may then take to arrive.
-const REMEMBER_FOR: Duration = Duration::from_secs(8);
+const REMEMBER_FOR: Duration = PUBLISH_WITHIN.saturating_add(DELIVER_WITHIN.saturating_mul(2));
 /// Fewer sockets than this are no storm.
 const CLOSES_PER_TICK_MIN: usize = 10;
 /// An open socket is billed after this, in a round over all of them that takes so many ticks.
@@ -405,13 +405,16 @@ impl Subscribers {
             }
         }
         refused.into_iter().for_each(|topic| self.close_topic(topic, &Closure::OVERLOADED));
+        // Each socket is looked at once, however many of its topics these are.
+        let mut waiting = BTreeSet::new();
         for topic in added {
             let Some(audience) = self.topics.get_mut(&topic).filter(|it| !it.is_live) else {
                 continue;
             };
             audience.is_live = true;
-            audience.sockets.clone().iter().for_each(|id| self.tell_if_subscribed(*id));
+            waiting.extend(audience.sockets.iter().copied());
         }
+        waiting.into_iter().for_each(|id| self.tell_if_subscribed(id));
     }
 
     /// Returns the delivery, if there is one, and how many sockets it has.

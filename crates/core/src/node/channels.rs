@@ -1,5 +1,6 @@
 //! Gives the parts of [channels](crate::channels) their leaders, clocks and routes, and carries out what they decide.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -34,6 +35,8 @@ pub(super) struct Channels {
     pub subscribers: Subscribers,
     pub publisher: Publisher,
     reads: Timed<RpcId, Purpose>,
+    /// Those that guests' publishes wait for.
+    guests_reads: BTreeMap<HostCallId, RpcId>,
     /// Services whose checks have failed in this tick.
     unsettled: Vec<ServiceId>,
     /// Whether the node is leaving, and then whether it refuses calls.
@@ -53,6 +56,7 @@ impl Channels {
             subscribers: Subscribers::new(config.map.clone(), config.planted),
             publisher: Publisher::default(),
             reads: Timed::default(),
+            guests_reads: BTreeMap::new(),
             unsettled: Vec::new(),
             leaving: None,
         }
@@ -97,6 +101,13 @@ impl Channels {
         }
     }
 
+    pub fn refence(&mut self, id: HostCallId, later: Instant, now: Instant) {
+        match self.guests_reads.get(&id).and_then(|rpc| self.reads.get_mut(*rpc)) {
+            Some(Purpose::Publish(.., fence)) => *fence = later,
+            _ => self.publisher.refence(id, later, now),
+        }
+    }
+
     fn publish(
         &mut self,
         asker: Asker,
@@ -131,11 +142,19 @@ impl Channels {
         let (Purpose::Check(service) | Purpose::Publish(_, service, ..)) = &purpose;
         let (group, expires) = (io.shard_of(service), io.now + LEASE);
         let query = Op::Query(Query::Route { service: service.clone() });
-        self.reads.insert(io.ask(group, query, RpcCaller::Channels, expires), expires, purpose);
+        let rpc = io.ask(group, query, RpcCaller::Channels, expires);
+        if let Purpose::Publish(Asker::Guest(id), ..) = purpose {
+            self.guests_reads.insert(id, rpc);
+        }
+        self.reads.insert(rpc, expires, purpose);
     }
 
     pub fn answered(&mut self, rpc: RpcId, found: ShardResponse, io: &mut Io) {
-        match (self.reads.remove(rpc).expect("it is cancelled when it is due"), found) {
+        let purpose = self.reads.remove(rpc).expect("it is cancelled when it is due");
+        if let Purpose::Publish(Asker::Guest(id), ..) = purpose {
+            self.guests_reads.remove(&id);
+        }
+        match (purpose, found) {
             (Purpose::Check(service), found) => {
                 if !self.subscribers(io).checked(&service, &found) {
                     self.unsettled.push(service);
@@ -168,7 +187,7 @@ impl Channels {
                 let group = io.shard_of(&it.publish.service);
                 let known = io.leader(group).or_else(|| io.seek_leader(group));
                 let Some((leader, term)) = known else { return Attempt::Leaderless };
-                let Some(fence) = fence_for(leader, (it.made_at, it.fence), io) else {
+                let Some(fence) = fence_for(leader, (it.fenced_at, it.fence), io) else {
                     return Attempt::AwaitsClock;
                 };
                 io.send(
@@ -230,10 +249,14 @@ impl Channels {
 }
 
 /// The fence on the leader's clock. None until two clocks vouch for it, as for a write.
-fn fence_for(leader: NodeId, (made_at, fence): (Instant, Instant), io: &mut Io) -> Option<Instant> {
+fn fence_for(
+    leader: NodeId,
+    (fenced_at, fence): (Instant, Instant),
+    io: &mut Io,
+) -> Option<Instant> {
     io.peers.freshen(leader, fence - io.now, io.now).then_some(())?;
     let is_own = io.peers.shares_clock(leader);
-    let unchecked = is_own.then_some(made_at).or(io.peers.unproven_since(leader, fence, io.now));
+    let unchecked = is_own.then_some(fenced_at).or(io.peers.unproven_since(leader, fence, io.now));
     unchecked.is_none_or(|since| io.peers.clock.check(since)).then_some(())?;
     Some(io.peers.translate(leader, fence, io.now))
 }
@@ -263,7 +286,7 @@ impl Node {
             ChannelMessage::Published { token, result }
                 if token.incarnation == io.config.incarnation =>
             {
-                let answered = channels.publisher.answered(token.number, result);
+                let answered = channels.publisher.answered(token.number, result, io.now);
                 let Some((asker, publish, result)) = answered else { return };
                 let deliveries = *result.as_ref().unwrap_or(&0);
                 quotas::charge_publish(&publish.service.tenant, publish.ownership, deliveries, io);

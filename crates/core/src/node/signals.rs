@@ -26,6 +26,7 @@ impl Node {
                     | Signal::Enter(..)
                     | Signal::Nested(..)
                     | Signal::Publish(..)
+                    | Signal::RefencePublish(..)
                     | Signal::Answer(..)
                     | Signal::StartJobs(..)
                     | Signal::Attempted(..)
@@ -92,6 +93,7 @@ impl Node {
                     let present = self.resolver.present(&publish.0, leases, io);
                     self.channels.publish_for_guest(id, *publish, (present, fence), io)
                 }
+                Signal::RefencePublish(id, fence) => self.channels.refence(id, fence, io.now),
                 Signal::Answer(id, result) => {
                     self.host_calls.answer(id, result, &mut self.cells, io)
                 }

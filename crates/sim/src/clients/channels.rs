@@ -3,6 +3,7 @@
 //! A socket stands for a WebSocket or a held stream. Its client's messages would be ordinary calls, so it sends none.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use torpor_check::channels::{self, Breach, Publish, Published, Subscription};
 use torpor_core::channels::{ChannelEffect, ChannelEvent, RENEW_AFTER, SocketId};
@@ -154,15 +155,29 @@ impl World {
         if self.dice.percent(50) || service == turnover::service() {
             self.publish_as_owner(entry, service, channel);
         } else {
-            let target =
-                format!("/sleep/{}/publish/{channel}", self.dice.scale(ms(5), secs(3)).as_millis());
+            let sleep = self.dice.scale(ms(5), secs(3));
             let key = self.dice.percent(self.setup.workload.keyed_percent).then(|| self.new_key());
-            self.call(
+            self.publish_in_call(
                 entry,
-                CallDraft { target, key, ..CallDraft::plain(&service) },
-                Box::new(|_, _| {}),
+                CallDraft { key, ..CallDraft::plain(&service) },
+                (channel, sleep),
             );
         }
+    }
+
+    pub fn publish_in_call(
+        &mut self,
+        entry: NodeId,
+        draft: CallDraft,
+        (channel, sleep): (Channel, Duration),
+    ) {
+        let target = format!("/sleep/{}/publish/{channel}", sleep.as_millis());
+        self.call(entry, CallDraft { target, ..draft }, Box::new(|_, _| {}));
+    }
+
+    pub fn successful_publishes(&self) -> usize {
+        let publishes = self.clients.channels.publishes.values();
+        publishes.filter(|it| matches!(it.result, Published::SucceededAt(_))).count()
     }
 
     fn begin_publish(&mut self, service: ServiceId, channel: Channel) -> (u64, Vec<Item>) {
@@ -290,7 +305,7 @@ impl World {
     }
 
     /// A quota closes the idle sockets that are beyond it.
-    fn audit_quota_on_sockets(&mut self, bound: std::time::Duration) -> Script {
+    fn audit_quota_on_sockets(&mut self, bound: Duration) -> Script {
         let tenant = self.clients.channels.services[0].tenant.clone();
         let quota = self.sockets_of(&tenant) / 2;
         if quota == 0 {
@@ -303,7 +318,7 @@ impl World {
         self.set_quotas(tenant, [(Quota::Connections, None)].into())
     }
 
-    fn audit_sockets_of(&mut self, service: ServiceId, bound: std::time::Duration) -> Script {
+    fn audit_sockets_of(&mut self, service: ServiceId, bound: Duration) -> Script {
         let has_ended = self.persist(|world| {
             let (entry, service, items) =
                 (world.any_entry().expect("one is up"), service.clone(), vec![]);
@@ -476,7 +491,11 @@ mod tests {
             }
             world.run_for(secs(5));
             let Channels { sockets, publishes, .. } = &world.clients.channels;
-            // The next leader answers no read of a route for a lease's time. The first publish after the stop expires meanwhile.
+            assert!(
+                publishes.values().all(|it| it.result != Published::Unknown),
+                "seed {seed}: {publishes:?}"
+            );
+            // The next leader answers no read of a route for a lease's time. The first publish after the stop may be refused.
             for (_, it) in publishes.values().enumerate().filter(|(place, _)| *place != 1) {
                 assert!(
                     matches!(it.result, Published::SucceededAt(_)),

@@ -7,10 +7,11 @@ use torpor_model::channel::Channel;
 use torpor_state::map::NodeId;
 
 use super::load::add_tenant;
+use crate::clients::CallDraft;
 use crate::dice::{ms, secs, us};
 use crate::faults::Fault;
 use crate::network::Barrier;
-use crate::world::{Script, World};
+use crate::world::{Script, World, failure};
 
 struct Room {
     service: ServiceId,
@@ -24,6 +25,7 @@ pub fn play(world: &mut World) -> Script {
     world.wait_until_ready()?;
     let service = add_tenant(world, "app", 1)?.remove(0);
     world.audit_channels_of(service.clone());
+    publish_in_a_young_term(world, &service)?;
     for plot in [
         miss_a_term,
         lose_the_leader_in_a_burst,
@@ -48,6 +50,26 @@ pub fn play(world: &mut World) -> Script {
         world.run_for(secs(2));
     }
     Ok(())
+}
+
+/// The relay holds its first publishes for longer than a forwarded call's first lease lasts.
+fn publish_in_a_young_term(world: &mut World, service: &ServiceId) -> Script {
+    let (shard, channel) = (world.shard_of(service), world.any_channel());
+    let leader = world.wait_for("a leader", secs(10), |it| it.leader_of(shard))?;
+    world.strike(Fault::Crash, leader, secs(10));
+    world.run_for(secs(6));
+    let entries = Vec::from_iter(world.nodes().filter(|it| *it != leader));
+    let before = world.successful_publishes();
+    for &entry in &entries {
+        world.publish_in_call(entry, CallDraft::plain(service), (channel.clone(), secs(1)));
+    }
+    world.run_for(secs(15));
+    match world.successful_publishes() - before {
+        all if all == entries.len() => Ok(()),
+        some => {
+            Err(failure("PublishFailed", format_args!("{some} of {} succeeded", entries.len())))
+        }
+    }
 }
 
 impl Room {

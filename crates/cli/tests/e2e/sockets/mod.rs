@@ -14,7 +14,7 @@ use tungstenite::client::IntoClientRequest;
 use tungstenite::handshake::HandshakeError;
 use tungstenite::{Error, Message, WebSocket};
 
-use crate::harness::{Cluster, Flow, Haproxy, raw, wait_for, wait_until};
+use crate::harness::{Cluster, Flow, Haproxy, PATIENCE, raw, wait_for, wait_until};
 
 const GUEST: &str = "guests/socket.wasm";
 const TAKES: &str = "websockets = true\n";
@@ -58,11 +58,12 @@ impl<S: Read + Write> Client<S> {
 
     /// The error is the code of the close.
     fn next(&mut self) -> Result<String, u16> {
+        let began = std::time::Instant::now();
         loop {
             match self.0.read().unwrap() {
                 Message::Text(text) => return Ok(text.as_str().into()),
                 Message::Close(frame) => return Err(frame.unwrap().code.into()),
-                Message::Ping(_) => {}
+                Message::Ping(_) => assert!(began.elapsed() < PATIENCE, "only pings come"),
                 other => panic!("{other:?}"),
             }
         }

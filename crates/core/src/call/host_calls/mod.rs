@@ -77,7 +77,7 @@ enum Work {
     Read,
     /// Holds the operation until it is sent.
     Write(Option<Box<Draft>>),
-    /// Holds the items until they are sent. Their first fence is their last.
+    /// Holds the items until they are sent.
     Publish(Option<Vec<Item>>),
     /// A request, a lookup or a connection.
     Outbound(Box<Egress>),
@@ -598,10 +598,16 @@ impl Pending {
                 return fence;
             }
             Work::Publish(items) => {
-                let (service, route) =
-                    (pinned.accepted.call.service.clone(), pinned.record.clone());
-                let publish = items.take().map(|items| Box::new((service, route, items)));
-                publish.into_iter().for_each(|it| io.signal(Signal::Publish(id, it, fence)));
+                match items.take() {
+                    Some(items) => {
+                        let service = pinned.accepted.call.service.clone();
+                        let publish = Box::new((service, pinned.record.clone(), items));
+                        io.signal(Signal::Publish(id, publish, fence))
+                    }
+                    None if io.planted(Bug::PublishKeepsFirstFence) => {}
+                    None => io.signal(Signal::RefencePublish(id, fence)),
+                }
+                return fence;
             }
             Work::Outbound(_) if is_under_way => stream::refence_outbound(id, fence, io),
             Work::Outbound(outbound) => {

@@ -37,7 +37,22 @@ fn nothing_is_sent_after_its_fence() {
     relay.publish(NodeId(1), (publish(1), NOW), [].into_iter(), NOW);
     relay.confirmed(1);
     relay.send_confirmed(NOW);
-    assert_eq!((relay.outbox.len(), relay.len()), (0, 0));
+    let refusal = ChannelMessage::Published { token: publish(1).token, result: Err(late()) };
+    assert_eq!((&relay.outbox[..], relay.len()), (&[(NodeId(1), refusal)][..], 0));
+}
+
+#[test]
+fn a_cursor_from_before_a_recovery_holds_in_its_own_shard_and_a_later_one_in_any() {
+    let (mut spared, epoch) = (relay(), RecoveryEpoch::default().next(0, 0).unwrap());
+    let (topic, before) = (publish(0).topics().next().unwrap(), spared.cursor);
+    spared.outlast(epoch);
+    let Some((_, ChannelMessage::FromRelay { cursor: after, .. })) = spared.outbox.pop() else {
+        panic!("its session is not told")
+    };
+    let next = |group| Relay::new((epoch, group, 2), 1, Planted::default(), NOW);
+    assert!(!next(GroupId::ROOT).was_missed(topic, Some(before)));
+    assert!(next(GroupId(9)).was_missed(topic, Some(before)));
+    assert!(!next(GroupId(9)).was_missed(topic, Some(after)));
 }
 
 #[test]

@@ -27,6 +27,9 @@ impl Leader {
     }
 
     pub(super) fn tick_relay(&mut self, io: &Io) {
+        if io.config.map.group(self.group).is_some() && !io.config.map.is_sealed(self.group) {
+            self.relay.outlast(io.recovery_epoch);
+        }
         self.relay.tick(io.config.map.members.iter().map(|member| member.id), io.now);
     }
 
