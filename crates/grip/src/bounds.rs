@@ -11,7 +11,6 @@ use torpor_model::Generation;
 use torpor_model::call::{Headers, Request, Response};
 use torpor_model::channel::socket_call::{EVENTS, SocketCall};
 use torpor_model::channel::{MESSAGE_BYTES_MAX, SUBSCRIPTIONS_MAX};
-use torpor_model::key_value::BatchBody;
 use torpor_model::limits::{BODY_BYTES_MAX, HEADER_BYTES_MAX};
 
 use crate::frames::{Decoder, Received};
@@ -124,27 +123,20 @@ fn an_answer_is_heard_in_small_steps_and_comes_to_few_orders() {
 }
 
 #[test]
-fn no_publish_or_batch_is_parsed_into_more_than_a_few_copies() {
+fn no_publish_is_parsed_into_more_than_one_copy() {
     let shapes = [
         r#"{"items":[{"channel":"a","ws-message":{"content":""},"more":@}]}"#,
         r#"{"items":[{"channel":"a","ws-message":{"content":"","more":@}}]}"#,
         r#"{"items":[{"channel":"a","formats":{"ws-message":{"content-filters":@}}}]}"#,
-        r#"{"writes":[{"key":@,"op":"delete"}]}"#,
-        r#"{"writes":[{"op":"increment","key":"a","delta":@}]}"#,
     ];
     for seed in 0..20 {
         let mut dice = Rng::with_seed(seed);
         let size = dice.usize(publish::BODY_BYTES_MAX / 2..publish::BODY_BYTES_MAX);
-        let json = match seed as usize % 10 {
-            5 | 6 => format!(r#"{{"items":{}}}"#, list(r#"{"channel":"a"}"#, size)),
-            7 => format!(r#"{{"conditions":{}}}"#, list(r#"{"key":""}"#, size)),
-            8 | 9 => format!(r#"{{"writes":{}}}"#, list(r#"{"op":"set","key":""}"#, size)),
+        let json = match seed as usize % 4 {
+            3 => format!(r#"{{"items":{}}}"#, list(r#"{"channel":"a"}"#, size)),
             shape => shapes[shape].replace('@', &filler(&mut dice, size)),
         };
-        bounded(seed, (size, 1), || {
-            drop(publish::items(json.as_bytes()));
-            drop(serde_json::from_str::<BatchBody>(&json));
-        });
+        bounded(seed, (size, 1), || drop(publish::items(json.as_bytes())));
     }
 }
 

@@ -5,6 +5,7 @@
 //!
 //! Each parser takes time and memory in proportion to its input, and an answer of any size is heard in steps.
 
+mod at_most;
 #[cfg(test)]
 mod bounds;
 pub mod connection;

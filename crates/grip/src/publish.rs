@@ -8,9 +8,9 @@ use serde::de::IgnoredAny;
 use torpor_model::channel::{
     self, Action, Channel, Closure, Item, PUBLISH_BYTES_MAX, PUBLISH_ITEMS_MAX,
 };
-use torpor_model::limits::AtMost;
 use torpor_model::{Code, Problem};
 
+use crate::at_most::AtMost;
 use crate::frames::CONTROL_BYTES_MAX;
 
 /// JSON can take six bytes for one, and an item has two formats.

@@ -2,7 +2,6 @@
 
 use std::{fmt, str::FromStr, time::Duration};
 
-use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::text::{Invalid, quote, serde_as_text};
@@ -174,40 +173,6 @@ impl FromStr for Span {
 impl fmt::Display for Span {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         humantime::format_duration(self.0).fmt(f)
-    }
-}
-
-/// A list whose parsing fails at the first item too many, as an item takes far more memory than its text.
-#[derive(Clone, Debug)]
-pub struct AtMost<T, const N: usize>(pub Vec<T>);
-
-impl<T, const N: usize> Default for AtMost<T, N> {
-    fn default() -> Self {
-        AtMost(Vec::new())
-    }
-}
-
-impl<'de, T: Deserialize<'de>, const N: usize> Deserialize<'de> for AtMost<T, N> {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_seq(AtMost::default())
-    }
-}
-
-impl<'de, T: Deserialize<'de>, const N: usize> Visitor<'de> for AtMost<T, N> {
-    type Value = Self;
-
-    fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        f.write_str("a list")
-    }
-
-    fn visit_seq<A: SeqAccess<'de>>(mut self, mut items: A) -> Result<Self, A::Error> {
-        while let Some(item) = items.next_element()? {
-            if self.0.len() == N {
-                return Err(A::Error::custom(format_args!("a list has more than {N} items")));
-            }
-            self.0.push(item);
-        }
-        Ok(self)
     }
 }
 

@@ -1,15 +1,11 @@
 //! Entries and batches as the control API, guests' requests and exports spell them.
 
-use std::fmt;
-
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use bytes::Bytes;
-use serde::de::{Error, Unexpected, Visitor};
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 
-use super::{Batch, BatchResult, Condition, Expiry, OPERATION_KEYS_MAX, Write};
-use crate::limits::AtMost;
+use super::{Batch, BatchResult, Condition, Expiry, Write};
 use crate::text::quote;
 use crate::{Code, Problem};
 
@@ -35,9 +31,9 @@ pub struct Entry {
 #[serde(deny_unknown_fields)]
 pub struct BatchBody {
     #[serde(default)]
-    conditions: AtMost<ConditionBody, OPERATION_KEYS_MAX>,
+    conditions: Vec<ConditionBody>,
     #[serde(default)]
-    writes: AtMost<WriteBody, OPERATION_KEYS_MAX>,
+    writes: Vec<WriteBody>,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -49,59 +45,32 @@ struct ConditionBody {
     value_base64: Option<String>,
 }
 
-/// It is no enum with a tag, for which serde would first copy all that it is given into a tree.
 #[derive(Clone, Debug, Deserialize)]
-#[serde(deny_unknown_fields)]
-struct WriteBody {
-    op: Op,
-    key: String,
-    value: Option<String>,
-    value_base64: Option<String>,
-    delta: Option<Delta>,
-    ttl_ms: Option<u64>,
-    expires_unix_ms: Option<u64>,
+#[serde(tag = "op", rename_all = "snake_case", deny_unknown_fields)]
+enum WriteBody {
+    Set(Entry),
+    Delete {
+        key: String,
+    },
+    Increment {
+        key: String,
+        delta: Option<Delta>,
+        ttl_ms: Option<u64>,
+        expires_unix_ms: Option<u64>,
+    },
+    Expire {
+        key: String,
+        ttl_ms: Option<u64>,
+        expires_unix_ms: Option<u64>,
+    },
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
-#[serde(rename_all = "snake_case")]
-enum Op {
-    Set,
-    Delete,
-    Increment,
-    Expire,
-}
-
-/// Not every language has numbers of 64 bits, so it may be text.
-#[derive(Clone, Debug)]
-struct Delta(i64);
-
-impl<'de> Deserialize<'de> for Delta {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Delta, D::Error> {
-        deserializer.deserialize_any(Delta(0))
-    }
-}
-
-impl Visitor<'_> for Delta {
-    type Value = Delta;
-
-    fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        f.write_str("a delta that is an integer of 64 bits, or its decimal text")
-    }
-
-    fn visit_i64<E: Error>(self, number: i64) -> Result<Delta, E> {
-        Ok(Delta(number))
-    }
-
-    fn visit_u64<E: Error>(self, number: u64) -> Result<Delta, E> {
-        number
-            .try_into()
-            .map(Delta)
-            .map_err(|_| E::invalid_value(Unexpected::Unsigned(number), &self))
-    }
-
-    fn visit_str<E: Error>(self, text: &str) -> Result<Delta, E> {
-        text.parse().map(Delta).map_err(|_| E::invalid_value(Unexpected::Other("text"), &self))
-    }
+/// Not every language has numbers of 64 bits.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(untagged, expecting = "a delta is an integer of 64 bits, or its decimal text")]
+enum Delta {
+    Number(i64),
+    Text(String),
 }
 
 /// The answer to a batch.
@@ -144,8 +113,8 @@ impl Entry {
 
 impl BatchBody {
     pub fn batch(self) -> Result<Batch, Problem> {
-        let conditions = self.conditions.0.into_iter().map(ConditionBody::condition);
-        let writes = self.writes.0.into_iter().map(WriteBody::write);
+        let conditions = self.conditions.into_iter().map(ConditionBody::condition);
+        let writes = self.writes.into_iter().map(WriteBody::write);
         Ok(Batch {
             conditions: conditions.collect::<Result<_, _>>()?,
             writes: writes.collect::<Result<_, _>>()?,
@@ -168,25 +137,21 @@ impl ConditionBody {
 
 impl WriteBody {
     fn write(self) -> Result<(String, Write), Problem> {
-        let WriteBody { op, key, value, value_base64, delta, ttl_ms, expires_unix_ms } = self;
-        let misplaced = [
-            ("a value", op != Op::Set && (value.is_some() || value_base64.is_some())),
-            ("a delta", op != Op::Increment && delta.is_some()),
-            ("an expiry", op == Op::Delete && ttl_ms.or(expires_unix_ms).is_some()),
-        ];
-        if let Some((field, _)) = misplaced.iter().find(|it| it.1) {
-            return Err(invalid(&key, &format!("has {field}, which its op does not take")));
-        }
-        let expiry = Expiry::of(ttl_ms, expires_unix_ms)?;
-        let write = match op {
-            Op::Set => {
-                Write::Set(value_of(&key, value.as_deref(), value_base64.as_deref())?, expiry)
+        Ok(match self {
+            WriteBody::Set(entry) => entry.write()?,
+            WriteBody::Delete { key } => (key, Write::Delete),
+            WriteBody::Increment { key, delta, ttl_ms, expires_unix_ms } => {
+                let fault = "has a delta that is no integer of 64 bits";
+                let delta = match delta.unwrap_or(Delta::Number(1)) {
+                    Delta::Number(delta) => delta,
+                    Delta::Text(text) => text.parse().map_err(|_| invalid(&key, fault))?,
+                };
+                (key, Write::Increment(delta, Expiry::of(ttl_ms, expires_unix_ms)?))
             }
-            Op::Delete => Write::Delete,
-            Op::Increment => Write::Increment(delta.map_or(1, |it| it.0), expiry),
-            Op::Expire => Write::Expire(expiry),
-        };
-        Ok((key, write))
+            WriteBody::Expire { key, ttl_ms, expires_unix_ms } => {
+                (key, Write::Expire(Expiry::of(ttl_ms, expires_unix_ms)?))
+            }
+        })
     }
 }
 
