@@ -32,12 +32,14 @@ pub struct Stop {
     pub exit: Exit,
     /// The cluster's name for the cause, if the cluster gave one.
     pub code: Option<Code>,
+    /// A server runs, but TLS with it has failed.
+    pub failed_tls: bool,
     message: String,
 }
 
 impl Exit {
     pub fn because(self, message: impl Display) -> Stop {
-        Stop { exit: self, code: None, message: message.to_string() }
+        Stop { exit: self, code: None, failed_tls: false, message: message.to_string() }
     }
 }
 
@@ -50,7 +52,7 @@ impl From<Problem> for Stop {
             code if code.is_transient() => Exit::Refused,
             _ => Exit::Failed,
         };
-        Stop { exit, code: Some(problem.code), message: problem.to_string() }
+        Stop { exit, code: Some(problem.code), failed_tls: false, message: problem.to_string() }
     }
 }
 

@@ -141,7 +141,19 @@ impl Dialer {
 
     pub async fn secure(&self, stream: TcpStream) -> anyhow::Result<Box<dyn Stream>> {
         let stream = self.connector.connect(self.name.clone(), stream).await;
-        let hint = "TORPOR_CA names a cluster's authority, and SSL_CERT_FILE the system's";
-        Ok(Box::new(stream.with_context(|| format!("TLS failed ({hint})"))?))
+        Ok(Box::new(stream.context(HandshakeFailed)?))
+    }
+}
+
+/// The context of an error that shows a server to be running.
+#[derive(Debug)]
+pub struct HandshakeFailed;
+
+impl std::fmt::Display for HandshakeFailed {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        f.write_str(
+            "TLS failed (a context's --ca or TORPOR_CA names a cluster's authority, \
+             which a rotation replaces, and SSL_CERT_FILE the system's)",
+        )
     }
 }

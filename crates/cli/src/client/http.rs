@@ -129,7 +129,10 @@ pub async fn open(
     let has_token = request.headers().contains_key(http::header::AUTHORIZATION);
     let connecting = Deadline::after(CONNECT_TIMEOUT.min(wait));
     let stream = connecting.limit(connect(address, has_token)).await.map_err(|error| {
-        Exit::Refused.because(format_args!("cannot connect to {address}: {error:#}"))
+        let mut stop =
+            Exit::Refused.because(format_args!("cannot connect to {address}: {error:#}"));
+        stop.failed_tls = error.is::<torpor_tls::HandshakeFailed>();
+        stop
     })?;
     let (deadline, mut connection) = (Deadline::after(wait), JoinSet::new());
     let answer = deadline.limit(send(stream, request, &mut connection)).await;

@@ -261,12 +261,19 @@ impl Client {
         for (place, server) in self.servers.iter().cloned().enumerate() {
             probes.spawn(async move { probe(&server, "/readyz").await.map(|it| (place, it)) });
         }
-        let mut best: Result<(bool, bool, u64, usize), _> =
-            Err(Exit::Refused.because("no node answers"));
+        let (mut best, mut stops) = (None::<(bool, bool, u64, usize)>, Vec::<Stop>::new());
         loop {
-            let wait = if best.is_ok() { READY_GRACE } else { 2 * PROBE_TIMEOUT };
+            let wait = if best.is_some() { READY_GRACE } else { 2 * PROBE_TIMEOUT };
             let Ok(Some(probe)) = tokio::time::timeout(wait, probes.join_next()).await else {
-                return best.map(|(.., place)| place);
+                return best.map(|(.., place)| place).ok_or_else(|| {
+                    let causes = String::from_iter(stops.iter().map(|it| format!("\n  {it}")));
+                    let failed_tls = stops.iter().any(|it| it.failed_tls);
+                    let summary =
+                        if failed_tls { "no node can be trusted" } else { "no node answers" };
+                    let mut stop = Exit::Refused.because(format_args!("{summary}:{causes}"));
+                    stop.failed_tls = failed_tls;
+                    stop
+                });
             };
             let probe = probe.expect("a probe does not panic");
             self.reached.fetch_or(probe.is_ok(), Relaxed);
@@ -279,12 +286,9 @@ impl Client {
                     if matches!(rank, (false, false, 0, _)) {
                         return Ok(place);
                     }
-                    best = Ok(best.map_or(rank, |it| it.min(rank)));
+                    best = Some(best.map_or(rank, |it| it.min(rank)));
                 }
-                Err(stop) if best.is_err() => {
-                    best = Err(Exit::Refused.because(format_args!("no node answers: {stop}")));
-                }
-                Err(_) => {}
+                Err(stop) => stops.push(stop),
             }
         }
     }
@@ -336,7 +340,7 @@ impl Client {
             self.reached.fetch_or(stop.exit == Exit::Unknown, Relaxed);
             // A cluster that is simply not running deserves its error at once.
             if !self.reached.load(Relaxed) && stop.exit == Exit::Refused {
-                if self.is_for_member {
+                if self.is_for_member || stop.failed_tls {
                     return Err(Exit::Refused.because(stop));
                 }
                 return Err(Exit::Refused.because(format_args!(
@@ -427,7 +431,10 @@ async fn silence(server: &Address, meter: &Meter) -> Stop {
 /// Asks without the token, and changes nothing.
 async fn probe(server: &Address, path: &'static str) -> Result<Response<Bytes>, Stop> {
     let request = Request::get(path).body(Bytes::new()).expect("the path is a constant");
-    exchange(server, request, PROBE_TIMEOUT).await.map_err(|stop| Exit::Refused.because(stop))
+    exchange(server, request, PROBE_TIMEOUT).await.map_err(|mut stop| {
+        stop.exit = Exit::Refused;
+        stop
+    })
 }
 
 pub fn parse<T: DeserializeOwned>(answer: &Response<Bytes>) -> anyhow::Result<T> {

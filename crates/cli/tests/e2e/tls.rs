@@ -141,6 +141,13 @@ fn the_command_verifies_a_node_by_its_clusters_authority_or_by_the_one_that_it_i
         list(".torpor/ca.pem").fails(3, "TLS failed");
         cluster.cli(&["list", "--server", &server]).ok();
     }
+
+    // The silent server's probe is the last to end.
+    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let servers = format!("{server},https://{}", silent.local_addr().unwrap());
+    let mut command = cluster.command(&["list", "--server", &servers]);
+    let said = run(command.env("TORPOR_TOKEN", &token).env("TORPOR_CA", ".torpor/ca.pem")).stderr;
+    assert!(said.contains("invalid peer certificate") && !said.contains("torpor up"), "{said}");
 }
 
 #[test]
