@@ -1743,9 +1743,10 @@ components:
         next: {type: [string, "null"]}
     Service:
       type: object
-      required: [name, generation, created_unix_ms]
+      required: [name, generation, created_unix_ms, held]
       properties:
         name: {$ref: "#/components/schemas/Name"}
+        held: {type: boolean, description: The operator has put it on hold}
         generation: {type: integer, minimum: 0}
         created_unix_ms: {type: integer, minimum: 0}
     ServicePage:

@@ -8,6 +8,8 @@
 
 **Fix.** The last lines begin where every node's are whole, the page has `more`, and the command and the console say so. The first round of a ranking is partial if anybody's counts from its span were dropped.
 
+**Beside it.** `list`, `status` and the console showed a held service as healthy. They now mark it, for which the list's items gain `held`, at one more read each. `tenant token` says when it has made its tenant.
+
 **Left.** The counts that go first are still those of the tenants that were called longest ago, whatever they used.
 
 **Tests.** `the_last_entries_say_if_their_weight_has_cut_them_short`, `no_earlier_lines_take_the_place_of_those_that_a_node_has_left_out` and `a_ranking_that_may_lack_a_dropped_tenant_says_so`.

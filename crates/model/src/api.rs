@@ -224,6 +224,9 @@ pub struct ServiceSummary {
     pub name: Name,
     pub generation: Generation,
     pub created_unix_ms: u64,
+    /// The operator has put it on hold.
+    #[serde(default)]
+    pub held: bool,
 }
 
 /// The answer to `GET S/calls/{key}`.

@@ -211,8 +211,12 @@ pub(super) fn services(
 ) -> Result<Vec<ServiceSummary>, DiskError> {
     let all = Key::new(Space::Listing).name(tenant.as_str());
     let start = after.map_or(all.clone(), |after| all.clone().name(after.as_str()).end());
-    let listed: Vec<(ServiceSummary, u64)> = start.scan(rows, &all.end(), limit)?;
-    Ok(listed.into_iter().map(|(summary, _)| summary).collect())
+    let summary = |(name, generation, created_unix_ms, _): (Name, Generation, u64, u64)| {
+        let (_, life) =
+            Life::load(rows, &ServiceId { tenant: tenant.clone(), service: name.clone() })?;
+        Ok(ServiceSummary { name, generation, created_unix_ms, held: life.is_held })
+    };
+    start.scan(rows, &all.end(), limit)?.into_iter().map(summary).collect()
 }
 
 /// Adds a generation. Returns those that it pushed out of the history.
@@ -248,6 +252,6 @@ pub(super) fn store(
         return rows.delete(&listing.0).map(|()| dropped);
     }
     let name = service.service.clone();
-    listing.put(rows, &(ServiceSummary { name, generation, created_unix_ms }, stored.index))?;
+    listing.put(rows, &(name, generation, created_unix_ms, stored.index))?;
     Ok(dropped)
 }

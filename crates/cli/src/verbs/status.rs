@@ -4,7 +4,9 @@ use std::fmt;
 
 use serde::Deserialize;
 use torpor_model::files::{Files, Pages};
-use torpor_model::{Capabilities, GenerationRecord, Limits, Release, Revision, Route, ServiceId};
+use torpor_model::{
+    Capabilities, Cause, GenerationRecord, Limits, Release, Revision, Route, ServiceId,
+};
 
 use crate::client::service_path;
 use crate::output;
@@ -22,6 +24,9 @@ pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()
 fn describe(f: &mut fmt::Formatter, id: &ServiceId, record: &GenerationRecord) -> fmt::Result {
     let (cause, time) = (super::history::cause(record.cause), output::time(record.created_unix_ms));
     writeln!(f, "{id}: generation {} ({cause}, {time})", record.generation)?;
+    if record.cause == Cause::Hold {
+        writeln!(f, "on hold: it takes no calls until the operator lifts that")?;
+    }
     record.release.iter().try_for_each(|release| describe_release(f, id, release))
 }
 

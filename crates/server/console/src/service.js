@@ -75,9 +75,10 @@ function contents(generation) {
   );
 }
 
-/** @param {Release | null} release @param {string} [tenantState] */
-function state(release, tenantState) {
+/** @param {Generation} generation @param {string} [tenantState] */
+function state({ release, cause }, tenantState) {
   if (!release) return badge("bad", "Deleted");
+  if (cause === "hold") return badge("warn", "On hold");
   if (!tenantState) return badge("plain", "Newest");
   if (tenantState !== "active") return badge("warn", words(tenantState));
   return release.canary
@@ -107,7 +108,7 @@ export function servicePage(visit, tenant, service) {
   function draw({ current, present, shown, page }) {
     if (current.generation > told) fill(news);
     const newest = h("span", {});
-    showState = () => fill(newest, state(current.release, tenantState));
+    showState = () => fill(newest, state(current, tenantState));
     showState();
     // Any new generation may be a delete, or follow one.
     naming.abort();
@@ -131,6 +132,7 @@ export function servicePage(visit, tenant, service) {
       read();
       news.focus();
     };
+    const isHeld = current.cause === "hold";
     const rows = page.items.map((it) => [
       h(
         "a",
@@ -148,6 +150,7 @@ export function servicePage(visit, tenant, service) {
       it.generation === current.generation
         ? newest
         : it.release &&
+          !isHeld &&
           h(
             "button",
             {
@@ -170,7 +173,11 @@ export function servicePage(visit, tenant, service) {
       table(["#", "Change", "~Code", "~When", ">State"], rows),
       pager(visit.query, page.next),
     );
-    return [h("div", { class: "columns ragged" }, history, contents(shown))];
+    return [
+      isHeld &&
+        notice("warn", "The operator has put this service on hold. It takes no calls or changes."),
+      h("div", { class: "columns ragged" }, history, contents(shown)),
+    ];
   }
 
   function read() {

@@ -139,7 +139,7 @@ export function tenantPage(visit, tenant) {
       else countAll(REFRESH_MS);
     }
     const rows = items.map((it) => [
-      link(place(tenant, it.name), it.name),
+      h("span", {}, link(place(tenant, it.name), it.name), it.held && " (on hold)"),
       String(it.generation),
       date(it.created_unix_ms),
     ]);

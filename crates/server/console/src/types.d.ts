@@ -132,6 +132,7 @@ interface ServiceSummary {
   name: string;
   generation: number;
   created_unix_ms: number;
+  held: boolean;
 }
 interface AuditEntry {
   unix_ms: number;

@@ -98,6 +98,15 @@ visit("a rollback shows each change of a route", "#/tenants/acme/services/site",
   assert.match(text, /Route \/.*component first.*Websockets/s);
 });
 
+visit("a held service is marked", "#/tenants/acme", async (page) => {
+  await cluster.deploy("acme", "dig");
+  await cluster.api("PUT", "tenants/acme/services/dig/hold");
+  await signIn(page);
+  await page.getByText("dig (on hold)").getByRole("link").click();
+  await shows(page, "Generations", "On hold");
+  assert.equal(await page.getByRole("button", { name: /^Roll back/ }).count(), 0);
+});
+
 visit("a search tells of what it lacks", "#/tenants/acme/services/loud", async (page) => {
   await cluster.deploy("acme", "loud");
   await cluster.call(1, "loud.acme", "print\nneedle early\n");

@@ -77,6 +77,9 @@ fn a_held_service_takes_no_call_and_its_tenant_can_neither_undo_that_nor_erase_i
         assert!(detail.contains("on hold"), "{detail}");
         cluster.call(node, "hello", "/").send().text();
     }
+    let listed = as_tenant(&cluster, "list").ok();
+    assert!(listed.contains("shop (on hold)") && !listed.contains("hello (on"), "{listed}");
+    assert!(as_tenant(&cluster, "status shop").ok().contains("on hold: it takes no calls"));
     let keyed = |cluster: &Cluster| cluster.call(0, "shop", "/").key("k").post("print\n").send();
     assert_eq!(keyed(&cluster).header("torpor-outcome"), Some("undecided"));
     let deploy = format!("deploy {} --name shop", repo(HELLO));
@@ -134,4 +137,11 @@ fn every_tenants_days_are_listed_in_pages_also_after_its_deletion() {
     assert_eq!(range("2020-01-01", "2020-12-31").json(), json!([]));
     range("2020-01-02", "2020-01-01").fails(1, "is before");
     range("2020-02-30", "2021-01-01").fails(2, "no day");
+}
+
+#[test]
+fn a_token_for_a_mistyped_name_says_that_it_has_made_a_tenant() {
+    let cluster = Cluster::start(1);
+    let says = || cluster.cli(&["tenant", "token", "acne"]).stderr.contains("tenant acne created");
+    assert_eq!([says(), says()], [true, false]);
 }
