@@ -89,6 +89,7 @@ fn likeliest(bug: Bug) -> (Scenario, Option<u16>) {
         Bug::StaleShare | Bug::HastyRaise => Scenario::Quotas,
         Bug::NoSubleaseHolderWait => Scenario::HotFaults,
         Bug::KeysOfOneMoment => Scenario::Backup,
+        Bug::OneWallTime => Scenario::WrongClock,
         Bug::ResumeByOneClock | Bug::FixedGenerationSkip => Scenario::Restores,
         Bug::RecoveryRevivesTokens | Bug::UncommittedOutcomes => Scenario::StaleSurvivor,
         Bug::SickLeaderStays | Bug::SickAmongSlow | Bug::NoProbation | Bug::NoDetour => {

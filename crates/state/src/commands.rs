@@ -237,8 +237,9 @@ impl Command {
             Command::Certificates(change, _) => describe_certificate(change),
             Command::Schedules(command) => describe_schedule(command),
             // Others than the leader visit one service at a time.
-            Command::Jobs(command) => {
-                let home = command.visits.first().map(|it| Home::Service(&it.service));
+            Command::Jobs(crate::jobs::JobsCommand { visits, .. })
+            | Command::Jobs0_6(_, visits) => {
+                let home = visits.first().map(|it| Home::Service(&it.service));
                 Description::of_upkeep(home.unwrap_or(Home::Group), Barrier::None)
             }
             Command::Recovery(command) => describe_recovery(command),

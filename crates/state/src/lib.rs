@@ -186,7 +186,8 @@ pub enum Command {
     Certificates(Box<CertificateChange>, Token),
     Erase(Erasure),
     Migration(MigrationCommand),
-    Jobs(jobs::JobsCommand),
+    /// Written by release 0.6.0, whose pauses began at the time that a quorum of clocks had reached.
+    Jobs0_6(u64, Vec<jobs::Visit>),
     RaiseChannelEpoch,
     /// Written by release 0.6.0, whose batches could read any number of bytes.
     KeyValue0_6(KeyValueCommand),
@@ -195,6 +196,7 @@ pub enum Command {
     UndoWrites(ServiceId, Undone),
     RestoreOutcome(Box<RestoreOutcome>),
     KeyValue(KeyValueCommand),
+    Jobs(jobs::JobsCommand),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -560,6 +562,12 @@ pub fn apply(
             (found, jobs) = command.apply(rows, &mut clock, terms, read_bytes_max, planted)?;
             found
         }
+        Command::Jobs0_6(unix_ms, visits) => {
+            let command =
+                jobs::JobsCommand { present: torpor_model::WallInterval::at(unix_ms), visits };
+            jobs = Some(command.visit_all(rows, (clock.now, false), planted)?);
+            ShardResponse::Nothing
+        }
         Command::Jobs(command) => {
             jobs = Some(command.apply(rows, clock.now, planted)?);
             ShardResponse::Nothing
@@ -615,7 +623,8 @@ pub fn apply(
         limited = QuotaAccount::owners(rows)?;
         segment = LogSegments::load(rows)?.current;
         let first_indexed_ms = jobs::first_indexed(rows)?;
-        jobs = Some(jobs::Outlook { first_indexed_ms, ..Default::default() });
+        let waits = Some(jobs::Waits::load(rows)?);
+        jobs = Some(jobs::Outlook { first_indexed_ms, waits, ..Default::default() });
     }
     let deletes = route.as_ref().is_some_and(|(_, route)| !route.life.exists());
     let concerns_retirements = entry.data.is_empty() || closes || deletes;

@@ -150,6 +150,8 @@ bugs! {
     KeysOfOneMoment,
     /// A shard that is restored or recovered believes the operator's clock alone.
     ResumeByOneClock,
+    /// A wait begins at the earlier of two clocks that disagree.
+    OneWallTime,
     /// Generation numbers skip by a fixed count, if they have skipped before.
     FixedGenerationSkip,
     /// A node serves on after a notice has shut it out.

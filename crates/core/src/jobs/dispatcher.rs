@@ -9,10 +9,10 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use torpor_fair::{FairQueue, may_take};
-use torpor_model::{Instant, Name, ServiceId};
+use torpor_model::{Instant, Name, ServiceId, WallInterval};
 use torpor_state::Token;
 use torpor_state::jobs::{
-    Abandoned, Claimed, Ended, IndexPage, IndexPlace, JobsCommand, Outlook, Tokens, Visit,
+    Abandoned, Claimed, Ended, IndexPage, IndexPlace, JobsCommand, Outlook, Tokens, Visit, Waits,
 };
 
 use super::index::Index;
@@ -43,7 +43,10 @@ pub(crate) struct Dispatcher {
     proposed: Option<(JobsCommand, Instant)>,
     index: Index,
     /// A reading of the replicas' wall clocks, and when it was taken.
-    clock: Option<(Duration, Instant)>,
+    clock: Option<(WallInterval, Instant)>,
+    waits: Waits,
+    /// Another's entry may have begun a wait, at a time that the shard has not noted.
+    has_new_waits: bool,
     /// Each claim of this term has this token or a later one.
     first_claim: Option<Token>,
     /// Until when no later leader takes those claims for lost.
@@ -91,13 +94,25 @@ impl Dispatcher {
         self.leads_until
     }
 
-    /// A quorum of the replicas' clocks has reached `unix`. None while too few are heard.
-    pub fn set_clock(&mut self, unix: Option<Duration>, now: Instant) {
-        self.clock = unix.map(|unix| (unix, now));
+    /// None while too few clocks are heard.
+    pub fn set_clock(&mut self, present: Option<WallInterval>, now: Instant) {
+        self.clock = present.map(|it| (it, now));
     }
 
+    fn present(&self, now: Instant) -> Option<WallInterval> {
+        self.clock.map(|(present, at)| present.after(now - at))
+    }
+
+    /// No timer that is later than this is due.
     fn now_ms(&self, now: Instant) -> u64 {
-        self.clock.map_or(0, |(unix, at)| (unix + (now - at)).as_millis() as u64)
+        self.present(now).map_or(0, |it| it.earliest_ms)
+    }
+
+    /// Whether the waits need an entry, even one without visits.
+    fn tends_waits(&self, now: Instant) -> bool {
+        self.present(now).is_some_and(|present| {
+            self.waits.need_review(present) || self.has_new_waits && self.waits.are_behind(present)
+        })
     }
 
     /// `is_busy` while its entry is on its way. The end of that is an event, and needs no timer.
@@ -136,6 +151,8 @@ impl Dispatcher {
 
     /// Takes what an entry other than its own has changed.
     pub fn learn(&mut self, outlook: Outlook, now: Instant) {
+        self.has_new_waits |= outlook.prospects.iter().any(|(_, it)| it.timer_ms.is_some());
+        self.waits = outlook.waits.unwrap_or(std::mem::take(&mut self.waits));
         let first = outlook.first_indexed_ms.map(IndexPlace::at);
         first.into_iter().for_each(|it| self.index.note_unread(it));
         for (id, prospect) in outlook.prospects {
@@ -192,7 +209,9 @@ impl Dispatcher {
             self.review(&id, now);
         }
         self.window.room(now);
-        self.proposed.is_some() || !self.ended.is_empty() || !self.lines.is_empty()
+        let tends_waits = self.tends_waits(now);
+        self.has_new_waits &= tends_waits || self.clock.is_none();
+        self.proposed.is_some() || !self.ended.is_empty() || !self.lines.is_empty() || tends_waits
     }
 
     /// The entry to propose, while none is on its way. The shard may have `attempts_max` attempts. `tokens` gives so
@@ -204,16 +223,14 @@ impl Dispatcher {
         renewed: impl FnOnce() -> Option<BTreeSet<Token>>,
         now: Instant,
     ) -> Option<JobsCommand> {
-        let unix_ms = self.now_ms(now);
+        let present = self.present(now);
         if let Some((dropped, again_at)) = self.proposed.as_mut().filter(|(_, at)| *at <= now) {
             *again_at = now + TICK;
-            return self.clock.map(|_| JobsCommand { unix_ms, visits: dropped.visits.clone() });
+            return present.map(|present| JobsCommand { present, visits: dropped.visits.clone() });
         }
-        if self.proposed.is_some() || self.clock.is_none() {
-            return None;
-        }
+        let present = present.filter(|_| self.proposed.is_none())?;
         let shares = self.share_room(attempts_max, now);
-        if shares.is_empty() && self.ended.is_empty() {
+        if shares.is_empty() && self.ended.is_empty() && !self.tends_waits(now) {
             return None;
         }
         let mut next = tokens(shares.iter().map(|(_, count)| count).sum());
@@ -240,7 +257,7 @@ impl Dispatcher {
             });
             visits[place].ended.push(ended);
         }
-        let command = JobsCommand { unix_ms, visits };
+        let command = JobsCommand { present, visits };
         self.proposed = Some((command.clone(), now + TICK));
         Some(command)
     }
@@ -272,10 +289,11 @@ impl Dispatcher {
     }
 
     /// Its entry has been applied.
-    pub fn applied(&mut self, outlook: Outlook, now: Instant) -> Vec<Start> {
+    pub fn applied(&mut self, mut outlook: Outlook, now: Instant) -> Vec<Start> {
         let (command, _) = self.proposed.take().expect("it proposed one");
+        let visited = Vec::from_iter(outlook.prospects.drain(..command.visits.len()));
         let mut starts = Vec::new();
-        for (visit, (id, mut prospect)) in command.visits.into_iter().zip(outlook.prospects) {
+        for (visit, (id, mut prospect)) in command.visits.into_iter().zip(visited) {
             let (jobs, owner) = (std::mem::take(&mut prospect.claimed), prospect.owner);
             let (claimed, recorded) = (jobs.len() as u64, visit.ended.len() as u64);
             let unclaimed = visit.claims.map_or(0, |it| it.count) - claimed;
@@ -291,6 +309,7 @@ impl Dispatcher {
             jobs.iter().for_each(|job| self.window.enter(job.claim.number, now));
             starts.extend((claimed > 0).then_some(Start { service: id, owner, jobs }));
         }
+        self.learn(outlook, now);
         starts
     }
 

@@ -104,7 +104,11 @@ impl Node {
     fn tell_leader(&mut self, visit: Visit) {
         let (io, claims) = (&mut self.io, visit.ended.iter().map(|it| it.claim).collect());
         let (shard, expires) = (io.shard_of(&visit.service), io.now + CONTROL_TIMEOUT);
-        let command = Command::Jobs(JobsCommand { unix_ms: 0, visits: vec![visit] });
+        // Its leader dates it.
+        let command = Command::Jobs(JobsCommand {
+            present: torpor_model::WallInterval::at(0),
+            visits: vec![visit],
+        });
         let rpc = io.ask(shard, Op::Command(command, Guard::None), RpcCaller::Job, expires);
         self.attempts.recording.insert(rpc, expires, claims);
     }

@@ -10,6 +10,7 @@ use torpor_model::key_value::KeyValueOp;
 use torpor_model::tenant::Day;
 use torpor_model::{Code, Executed, Problem};
 use torpor_state::planted::Bug;
+use torpor_state::schedules::{Ended, ScheduleCommand};
 use torpor_state::{Command, Query, TenantAction, TenantCommand};
 
 use super::{Doubt, Scheduler, WallTime};
@@ -63,7 +64,14 @@ impl Scheduler {
                 KeyValueOp::Job(call) => (&mut call.unix_ms, false),
                 _ => return Ok(()),
             },
-            Command::Jobs(it) => (&mut it.unix_ms, false),
+            Command::Jobs(it) => {
+                it.present = self.time(requester, false, io)?.interval(self.group, io);
+                return Ok(());
+            }
+            Command::Schedules(ScheduleCommand::Record(ended)) => {
+                self.date_firings(ended, io);
+                return Ok(());
+            }
             Command::Change(it) => (&mut it.unix_ms, may_start_schedule(&it.change)),
             Command::Prune(it) => (&mut it.unix_ms, false),
             Command::Tenant(TenantCommand { action: TenantAction::OnDay(day, report), .. }) => {
@@ -80,6 +88,16 @@ impl Scheduler {
         };
         *unix_ms = self.time(requester, needs_present, io)?.unix_ms();
         Ok(())
+    }
+
+    /// The pause of a tick that has failed counts from this. No outcome waits for a clock.
+    pub(super) fn date_firings(&self, ended: &mut [Ended], io: &Io) {
+        let time = WallTime::likeliest(self.group, io);
+        let recorded_ms = time.map(|it| it.interval(self.group, io).start_of_wait());
+        ended
+            .iter_mut()
+            .filter(|it| it.verdict.is_some())
+            .for_each(|it| it.recorded_ms = recorded_ms);
     }
 
     /// Of a job's delay or a key's life, which must not end early.

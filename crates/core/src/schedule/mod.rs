@@ -295,7 +295,9 @@ impl Scheduler {
                 self.record_at = Instant::NEVER;
                 let ended = &self.firings.ended;
                 self.recording = ended.len().min(RECORD_FIRINGS_MAX);
-                Some(ScheduleCommand::Record(ended.range(..self.recording).cloned().collect()))
+                let mut batch = Vec::from_iter(ended.range(..self.recording).cloned());
+                self.date_firings(&mut batch, io);
+                Some(ScheduleCommand::Record(batch))
             }
         }
     }

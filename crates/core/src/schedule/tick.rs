@@ -82,7 +82,7 @@ impl Tick {
 
     pub fn end(self) -> Ended {
         let Tick { due: Due { service, place, .. }, firing, verdict, .. } = self;
-        Ended { service, place, firing, verdict }
+        Ended { service, place, firing, verdict, recorded_ms: None }
     }
 
     /// The holder knows the timeout of the generation which runs.

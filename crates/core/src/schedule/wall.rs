@@ -15,6 +15,7 @@ use torpor_model::cron::UNIX_SECONDS_MAX;
 use torpor_model::{Instant, MachineTime, WallInterval};
 use torpor_state::Present;
 use torpor_state::map::{GroupId, NodeId};
+use torpor_state::planted::Bug;
 
 use crate::config::{LEASE, TICK, max_elapsed};
 use crate::event::Effect;
@@ -300,6 +301,9 @@ impl WallTime {
     /// Its late end allows for the readings' way. Only this node's own clock shows a pause of all machines, so that
     /// counts too if it agrees with the others, or has just jumped ahead of readings that may be from before a pause.
     pub fn interval(self, group: GroupId, io: &Io) -> WallInterval {
+        if io.planted(Bug::OneWallTime) {
+            return WallInterval::at(self.unix_ms());
+        }
         let counts = |unix: &Duration| *unix <= self.unix + DISPUTE || self.has_just_jumped(io);
         let own = io.fresh_clock.last.map(|(unix, _)| unix).filter(counts);
         let bound = Voters::of(group, io).and_then(|it| io.wall_clocks.at_most(&it, self, io.now));

@@ -23,8 +23,6 @@ const PREFIX: &str = "expiring/";
 const BRIEF: &str = "brief";
 const LASTING: &str = "lasting";
 const TTL_MAX: Duration = secs(3);
-/// A wall clock is read once in a tick, and the machine's clock, which drifts, counts from there.
-const CLOCK_ERROR: Duration = ms(5);
 const LATE_MAX: Duration = secs(1);
 const REMOVED_WITHIN: Duration = secs(4);
 
@@ -143,16 +141,15 @@ impl World {
     pub fn audit_expiry(&mut self) -> Script {
         let ExpiringKeys { keys, workloads } = std::mem::take(&mut self.clients.expiring);
         let Some(last) = keys.values().map(|it| it.confirmed + it.ttl).max() else { return Ok(()) };
-        let has_true_clocks = !self.has_a_clock_jumped();
         for ((service, key), life) in keys.iter().filter(|_| workloads == 1) {
-            if let Some(rule) = life.broken(has_true_clocks, self.may_be_erased(service)) {
+            if let Some(rule) = life.broken(self, self.may_be_erased(service)) {
                 return Err(failure(rule, format_args!("{key} of {service} had {life:?}")));
             }
         }
         if keys.values().flat_map(|it| &it.sights).any(|it| it.is_brief.is_none()) {
             self.reach(Rare::KeyExpired);
         }
-        if !has_true_clocks {
+        if self.has_a_clock_jumped() {
             return Ok(());
         }
         self.run_for((last.max(self.now) + REMOVED_WITHIN) - self.now);
@@ -178,15 +175,15 @@ impl World {
 }
 
 impl Life {
-    fn broken(&self, has_true_clocks: bool, may_be_erased: bool) -> Option<&'static str> {
+    fn broken(&self, world: &World, may_be_erased: bool) -> Option<&'static str> {
         let absent = || self.sights.iter().filter(|it| it.is_brief.is_none());
         let brief = || self.sights.iter().filter(|it| it.is_brief == Some(true));
-        let is_early = |it: &Sight| it.end + CLOCK_ERROR < self.sent + self.ttl;
+        let is_early = |it: &Sight| world.has_ended_early(self.sent, self.ttl, it.end);
         let is_late = |it: &Sight| it.start > self.confirmed + self.ttl + LATE_MAX;
         let is_lost = |it: &Sight| self.lasting.is_some_and(|at| at < it.start);
         let rules = [
-            ("KeyExpiredEarly", has_true_clocks && !may_be_erased && absent().any(is_early)),
-            ("KeyExpiredLate", has_true_clocks && brief().any(is_late)),
+            ("KeyExpiredEarly", !may_be_erased && absent().any(is_early)),
+            ("KeyExpiredLate", !world.has_a_clock_jumped() && brief().any(is_late)),
             ("LastingKeyExpired", !may_be_erased && absent().any(is_lost)),
             ("ExpiredKeyCameBack", absent().any(|gone| brief().any(|it| gone.end < it.start))),
         ];

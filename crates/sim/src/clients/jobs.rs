@@ -181,8 +181,7 @@ impl World {
             let targets = [
                 (4, "/echo".into()),
                 (4, format!("/sleep/{}", self.dice.scale(ms(10), ms(600)).as_millis())),
-                // The data of the tenant that comes and goes is not judged.
-                (2 * u64::from(self.clients.services.contains(service)), self.draft_data_use()),
+                (2, self.draft_data_use()),
                 (3, format!("{FAILS}{}", self.dice.number(1..=3))),
                 (1, REJECTS.into()),
                 (

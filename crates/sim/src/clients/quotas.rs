@@ -225,6 +225,9 @@ impl World {
         let days =
             TenantRequest::Days { days: Day(0)..=Day::LAST, after: None, limit: PAGE_ITEMS_MAX };
         let TenantReply::Days(page) = self.ask_about_tenant(days)? else { unreachable!() };
+        if let Some(row) = page.items.iter().find(|it| self.is_wrong_day(it.day)) {
+            return Err(failure("WrongDay", format_args!("{row:?}")));
+        }
         let own = page.items.iter().filter(|it| it.tenant == *tenant);
         let has_one_owner = page.next.is_none() && own.clone().all(|it| it.ownership == 0);
         let calls = own.map(|it| it.usage.calls).sum();

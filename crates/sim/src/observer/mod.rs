@@ -12,6 +12,7 @@ mod members;
 mod pauses;
 mod recovery_epochs;
 mod streams;
+mod true_time;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -82,6 +83,7 @@ pub struct Observer {
     pub effects: effects::Effects,
     recovery_epochs: recovery_epochs::RecoveryEpochs,
     health: health::Health,
+    voters: true_time::Voters,
     pub histories: histories::Histories,
     pub lineage: lineage::Lineage,
     names: BTreeMap<NodeId, Name>,
@@ -234,7 +236,9 @@ impl World {
             }
             Effect::Run { activation, .. } => self.observe_order(node, activation),
             Effect::Cancel { id, .. } => _ = self.observer.abandoned.cancelled.insert((node, *id)),
+            Effect::Present(Some(present)) => self.observe_present(node, *present),
             Effect::Map(map) => {
+                self.observer.voters.add(map);
                 self.observer.recovery_epochs.in_force.insert(node, map.recovery_epoch());
                 self.observe_epoch(node, map);
                 self.observe_members(map);

@@ -8,6 +8,7 @@ mod inherited;
 mod set_back;
 #[cfg(test)]
 mod tests;
+mod waits;
 
 use std::time::Duration;
 
@@ -34,6 +35,7 @@ const OFTEN: &str = "* * * * * *";
 pub fn wrong_clock(world: &mut World) -> Script {
     let services = prepare(world)?;
     world.call_until_success(NodeId(1), &services[0])?;
+    waits::one_wrong_clock(world)?;
     for error_ms in [-600_000, 600_000] {
         after_a_pause(world, error_ms)?;
         beside_a_dead_node(world, error_ms)?;

@@ -195,7 +195,9 @@ impl Break {
             Record::Read(it) => counts(&it.service, it.start),
             Record::ScheduleRead(it) => counts(&it.service, it.start),
             Record::Access(it) => {
-                self.spared.contains(&it.service) || it.start > self.emptied[&it.service]
+                // The tenant that comes and goes has new services afterwards.
+                let known_from = self.emptied.get(&it.service).unwrap_or(&self.at);
+                self.spared.contains(&it.service) || it.start > *known_from
             }
         });
         world.history = counted.cloned().collect();

@@ -22,6 +22,7 @@ pub(crate) mod saved;
 pub(crate) mod ticks;
 mod verdict;
 mod visit;
+mod waits;
 
 use serde::{Deserialize, Serialize};
 use torpor_model::call::job::{JobId, JobRequest};
@@ -34,6 +35,7 @@ use self::queue::{Head, Queue, Time};
 pub use self::ticks::FailedTick;
 pub use self::verdict::Verdict;
 pub use self::visit::{Abandoned, Ended, JobsCommand, Tokens, Visit};
+pub use self::waits::Waits;
 use crate::data_account::Account;
 use crate::rows::{DiskError, Row, Rows, RowsMut};
 use crate::{GroupTime, Token, home};
@@ -41,10 +43,12 @@ use crate::{GroupTime, Token, home};
 /// What an entry tells the leader about jobs.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Outlook {
-    /// One for each service that it concerned. For a [`JobsCommand`], in the order of its visits.
+    /// One for each service that it concerned. For a [`JobsCommand`], first those of its visits, in their order.
     pub prospects: Vec<(ServiceId, Prospect)>,
     /// For a leader's first entry: the first time in the index.
     pub first_indexed_ms: Option<u64>,
+    /// For that entry, and for a [`JobsCommand`].
+    pub waits: Option<Waits>,
 }
 
 /// What there is to do for one service.
@@ -79,7 +83,7 @@ impl Outlook {
     /// After a sender's write.
     pub(crate) fn of_service(rows: &impl Rows, service: &ServiceId) -> Result<Outlook, DiskError> {
         let prospects = Head::load(rows, service)?.map(|head| (service.clone(), head.prospect()));
-        Ok(Outlook { prospects: prospects.into_iter().collect(), first_indexed_ms: None })
+        Ok(Outlook { prospects: prospects.into_iter().collect(), ..Outlook::default() })
     }
 }
 
@@ -94,7 +98,7 @@ pub(crate) fn follow(
     let Some(mut queue) = Queue::open(rows, service, time)? else { return Ok(None) };
     queue.head.configure(rows, service, Some(record))?;
     let prospects = vec![(service.clone(), queue.close(rows)?)];
-    Ok(Some(Outlook { prospects, first_indexed_ms: None }))
+    Ok(Some(Outlook { prospects, ..Outlook::default() }))
 }
 
 /// Puts the service into the index, for when its first key expires.
@@ -118,7 +122,10 @@ pub(crate) fn erase(rows: &mut impl RowsMut, service: &ServiceId) -> Result<(), 
 
 /// The same, given the row of its head.
 pub(crate) fn erase_head(rows: &mut impl RowsMut, head: &Row) -> Result<(), DiskError> {
-    let names = crate::spaces::Layout::Service.names(&head.key);
-    let service = names.and_then(home::service_named);
-    erase(rows, &service.ok_or_else(|| DiskError::Damaged("a row has no service".into()))?)
+    erase(rows, &service_of_head(head)?)
+}
+
+fn service_of_head(head: &Row) -> Result<ServiceId, DiskError> {
+    let service = crate::spaces::Layout::Service.names(&head.key).and_then(home::service_named);
+    service.ok_or_else(|| DiskError::Damaged("a row has no service".into()))
 }

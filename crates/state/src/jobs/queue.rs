@@ -87,6 +87,9 @@ pub(super) struct Job {
     pub last: Option<AttemptResult>,
     pub key: Option<JobKey>,
     pub request_bytes: u64,
+    /// While it is delayed: when its [wait](super::waits) is over at the latest. It follows the record in its row.
+    #[serde(skip)]
+    pub over_by: Option<GroupTime>,
 }
 
 /// A row of a lane.
@@ -179,6 +182,7 @@ impl Job {
             last: None,
             key,
             request_bytes: crate::size_of(request) as u64,
+            over_by: None,
         }
     }
 
@@ -200,7 +204,7 @@ impl Job {
             attempts: self.attempts,
             attempts_max: self.attempts_max,
             created_unix_ms: self.created_ms,
-            due_unix_ms: self.due_ms,
+            due_unix_ms: if self.over_by.is_some() { self.place.time } else { self.due_ms },
             ended_unix_ms: self.ended_ms,
             last: self.last,
         }
@@ -375,7 +379,8 @@ impl<'a> Queue<'a> {
     }
 
     pub fn job(&self, rows: &impl Rows, id: JobId) -> Result<Option<Job>, DiskError> {
-        self.record_key(id).get(rows)
+        let found = self.record_key(id).get_extended::<Job, GroupTime>(rows)?;
+        Ok(found.map(|(job, over_by)| Job { over_by, ..job }))
     }
 
     /// Of a row in a lane.
@@ -566,7 +571,11 @@ impl<'a> Queue<'a> {
         }
         self.head.lanes[lane as usize].0 += 1;
         self.place_key(lane, job.place).put(rows, &(job.place, id, job.claim, job.due_ms))?;
-        self.record_key(id).put(rows, job)
+        job.over_by = job.over_by.filter(|_| lane == Lane::Delayed);
+        match job.over_by {
+            Some(over_by) => self.record_key(id).put(rows, &(&job, over_by)),
+            None => self.record_key(id).put(rows, job),
+        }
     }
 
     fn leave(

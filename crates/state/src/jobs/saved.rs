@@ -99,6 +99,7 @@ fn job_of(SavedJob { status, attempts_before, key, rest }: &SavedJob) -> Job {
         (JobRest::KeptFor(_), _) => (Lane::DoneWithKey, 0),
     };
     Job {
+        over_by: None,
         lane,
         place: Place::default(),
         method,

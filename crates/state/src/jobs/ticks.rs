@@ -49,7 +49,7 @@ pub(crate) fn retry(
         let service = tick.due.service.clone();
         prospects.extend(add(rows, tick, time)?.map(|it| (service, it)));
     }
-    Ok((!prospects.is_empty()).then_some(Outlook { prospects, first_indexed_ms: None }))
+    Ok((!prospects.is_empty()).then_some(Outlook { prospects, ..Outlook::default() }))
 }
 
 fn add(
@@ -76,7 +76,8 @@ fn add(
     }
     let request = JobRequest::of_tick(service, cron, path, *tick_ms);
     let mut job = Job { attempts, ..Job::new(&request, schedule.attempts, None, time.unix_ms) };
-    let Next::Lane(Lane::Delayed, _) = verdict.apply((id, &mut job), &queue, Planted::default())
+    let Next::Lane(Lane::Delayed, _) =
+        verdict.apply((id, &mut job), &queue, time.unix_ms, Planted::default())
     else {
         return Ok(None);
     };

@@ -54,11 +54,12 @@ impl Verdict {
         Verdict::Failed { result, after: None, may_still_act: true }
     }
 
-    /// The job has counted the attempt already.
+    /// The job has counted the attempt already. A pause counts from `start_ms`.
     pub(super) fn apply(
         self,
         (id, job): (JobId, &mut Job),
         queue: &Queue,
+        start_ms: u64,
         planted: Planted,
     ) -> Next {
         let Time { unix_ms: now_ms, group } = queue.time;
@@ -78,21 +79,21 @@ impl Verdict {
             Verdict::Blocked(result) => {
                 let pause_ms = now_ms.saturating_sub(job.created_ms) / BLOCKED_AGE_PARTS;
                 (job.attempts, job.last) = (job.attempts - 1, Some(result));
-                job.due_ms = now_ms + pause_ms.clamp(BLOCKED_MS_MIN, BLOCKED_MS_MAX);
+                job.due_ms = start_ms + pause_ms.clamp(BLOCKED_MS_MIN, BLOCKED_MS_MAX);
                 Next::Lane(Lane::Delayed, job.due_ms)
             }
             Verdict::Failed { result, after, may_still_act } if job.attempts < job.attempts_max => {
                 let backoff = queue.head.settings.unwrap_or_default().backoff.0;
                 let pause = after.map_or_else(|| pause(id, job, backoff), |it| it.min(DELAY_MAX));
                 let least_ms = if may_still_act { still_acts_ms() } else { 0 };
-                job.due_ms = now_ms + least_ms.max(pause.as_millis() as u64);
+                job.due_ms = start_ms + least_ms.max(pause.as_millis() as u64);
                 job.last = Some(result);
                 Next::Lane(Lane::Delayed, job.due_ms)
             }
             Verdict::Failed { result, may_still_act, .. }
             | Verdict::Rejected { result, may_still_act } => {
                 if may_still_act {
-                    job.due_ms = now_ms + still_acts_ms();
+                    job.due_ms = start_ms + still_acts_ms();
                 }
                 (job.last, job.ended_ms) = (Some(result), Some(now_ms));
                 Next::Lane(Lane::Dead, group.0)

@@ -3,14 +3,16 @@
 //! Both are in one entry, so a place that an attempt has left is taken again without a further commit.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use torpor_model::ServiceId;
 use torpor_model::call::job::JobId;
 use torpor_model::tenant::TenantState;
+use torpor_model::{ServiceId, WallInterval};
 
-use super::queue::{Lane, Listed, Place, Queue, Time};
+use super::queue::{Lane, Listed, Queue, Time};
 use super::verdict::{Next, Verdict};
+use super::waits::{self, Waits};
 use super::{Claimed, Outlook, Prospect};
 use crate::planted::{Bug, Planted};
 use crate::rows::{DiskError, RowsMut};
@@ -25,8 +27,7 @@ const ENTRY_BYTES: u64 = 4 << 20;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct JobsCommand {
-    /// A quorum of the replicas' wall clocks has reached it.
-    pub unix_ms: u64,
+    pub present: WallInterval,
     pub visits: Vec<Visit>,
 }
 
@@ -84,6 +85,15 @@ impl Tokens {
     }
 }
 
+/// What the visits of one entry go by.
+#[derive(Clone, Copy)]
+struct Moment {
+    present: WallInterval,
+    time: Time,
+    /// Whether the group's clock can end a pause too.
+    bounds_pauses: bool,
+}
+
 impl JobsCommand {
     pub(crate) fn apply(
         self,
@@ -91,13 +101,27 @@ impl JobsCommand {
         now: GroupTime,
         planted: Planted,
     ) -> Result<Outlook, DiskError> {
-        let time = Time { unix_ms: self.unix_ms, group: now };
+        let (present, time) =
+            (self.present, Time { unix_ms: self.present.earliest_ms, group: now });
+        let mut outlook = self.visit_all(rows, (now, true), planted)?;
+        Waits::follow(rows, (present, time), &mut outlook)?;
+        Ok(outlook)
+    }
+
+    pub(crate) fn visit_all(
+        self,
+        rows: &mut Charged<impl RowsMut>,
+        (group, bounds_pauses): (GroupTime, bool),
+        planted: Planted,
+    ) -> Result<Outlook, DiskError> {
+        let time = Time { unix_ms: self.present.earliest_ms, group };
+        let moment = Moment { present: self.present, time, bounds_pauses };
         let chores = CHORES_MAX.div_ceil(self.visits.len().max(1));
         let mut room = Room { chores, request_bytes: ENTRY_BYTES, key_bytes: ENTRY_BYTES };
         let mut outlook = Outlook::default();
         for visit in self.visits {
             let service = visit.service.clone();
-            let prospect = visit.apply(rows, time, &mut room, planted)?;
+            let prospect = visit.apply(rows, moment, &mut room, planted)?;
             outlook.prospects.push((service, prospect));
         }
         Ok(outlook)
@@ -108,7 +132,7 @@ impl Visit {
     fn apply(
         self,
         rows: &mut Charged<impl RowsMut>,
-        time: Time,
+        moment @ Moment { present, time, .. }: Moment,
         Room { chores, request_bytes, key_bytes }: &mut Room,
         planted: Planted,
     ) -> Result<Prospect, DiskError> {
@@ -127,7 +151,7 @@ impl Visit {
         let sweeps = chores + self.ended.len();
         let abandoned = self.abandoned.map(|it| it.ends(rows, &queue, planted)).transpose()?;
         for ended in self.ended.into_iter().chain(abandoned.unwrap_or_default()) {
-            ended.record(rows, &mut queue, planted)?;
+            ended.record(rows, &mut queue, moment, planted)?;
         }
         queue.sweep(rows, sweeps)?;
         if standing.state != TenantState::Active {
@@ -136,7 +160,12 @@ impl Visit {
         }
         let mut claimed = Vec::new();
         if let Some(settings) = queue.head.settings {
-            end_delays(rows, &mut queue, chores + self.claims.map_or(0, |it| it.count as usize))?;
+            waits::end_those_over(
+                rows,
+                &mut queue,
+                present,
+                chores + self.claims.map_or(0, |it| it.count as usize),
+            )?;
             let room =
                 u64::from(settings.concurrency).saturating_sub(queue.head.count(Lane::Running));
             if let Some(tokens) = self.claims {
@@ -151,15 +180,6 @@ impl Visit {
         let owner = (standing.number, standing.deletion, queue.account.first_allowed());
         Ok(Prospect { claimed, owner, ..queue.close(rows)? })
     }
-}
-
-fn end_delays(rows: &mut impl RowsMut, queue: &mut Queue, limit: usize) -> Result<(), DiskError> {
-    let over = Place::default()..=queue.time.unix_ms.into();
-    for Listed { place, id, .. } in queue.range(rows, Lane::Delayed, over, limit)? {
-        let mut job = queue.listed_job(rows, id)?;
-        queue.shift(rows, (id, &mut job), Lane::Ready, place.time)?;
-    }
-    Ok(())
 }
 
 fn claim(
@@ -214,13 +234,19 @@ impl Ended {
         self,
         rows: &mut impl RowsMut,
         queue: &mut Queue,
+        Moment { present, time, bounds_pauses }: Moment,
         planted: Planted,
     ) -> Result<(), DiskError> {
         let Ended { id, claim, verdict } = self;
         let Some(mut job) = queue.job(rows, id)?.filter(|it| it.claim == Some(claim)) else {
             return Ok(());
         };
-        match verdict.apply((id, &mut job), queue, planted) {
+        let start_ms = present.start_of_wait();
+        let next = verdict.apply((id, &mut job), queue, start_ms, planted);
+        if let (Next::Lane(Lane::Delayed, due_ms), true) = (&next, bounds_pauses) {
+            job.over_by = Some(time.group + Duration::from_millis(due_ms - start_ms + 1));
+        }
+        match next {
             Next::End => queue.end(rows, (id, &mut job), false),
             Next::First => queue.put_back(rows, (id, &mut job)),
             Next::Lane(lane, time) => queue.shift(rows, (id, &mut job), lane, time),

@@ -22,7 +22,7 @@ pub struct EndedWithoutVerdict {
 
 impl From<EndedWithoutVerdict> for Ended {
     fn from(EndedWithoutVerdict { service, place, firing }: EndedWithoutVerdict) -> Ended {
-        Ended { service, place, firing, verdict: None }
+        Ended { service, place, firing, verdict: None, recorded_ms: None }
     }
 }
 

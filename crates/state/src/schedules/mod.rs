@@ -182,6 +182,8 @@ pub struct Ended {
     pub firing: Option<Firing>,
     /// If another attempt could help.
     pub verdict: Option<Verdict>,
+    /// The leader gives it to one with a verdict, if it knows the time. The pause counts from it.
+    pub recorded_ms: Option<u64>,
 }
 
 /// What the leader must know after an entry that touched schedules.
@@ -512,7 +514,11 @@ fn record(
     };
     match ended.firing {
         Some(firing) => {
+            let noted = failed.ticks.len();
             failed.note(rows, (progress.due(), &firing), ended.verdict)?;
+            for tick in &mut failed.ticks[noted..] {
+                tick.ended_ms = ended.recorded_ms.unwrap_or(tick.ended_ms);
+            }
             progress.fire(firing)
         }
         None => _ = progress.miss(0, MissCause::TooLate),

@@ -1,3 +1,4 @@
+use torpor_model::WallInterval;
 use torpor_model::key_value::{
     Batch, BatchResult, Condition, Expiry, KeyValueCall, KeyValueOp, KeyValueReply, Listing, Write,
 };
@@ -66,7 +67,10 @@ impl Group {
     }
 
     fn visit(&mut self, unix_ms: u64) -> Applied {
-        self.apply(Command::Jobs(JobsCommand { unix_ms, visits: vec![Visit::of(service("s"))] }))
+        self.apply(Command::Jobs(JobsCommand {
+            present: WallInterval::at(unix_ms),
+            visits: vec![Visit::of(service("s"))],
+        }))
     }
 
     fn has_rows_of(&self, spaces: &[Space]) -> bool {

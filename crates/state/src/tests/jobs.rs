@@ -1,5 +1,6 @@
 //! When a job runs again: a dead one once its owner has retried it, and one that is done after a restore.
 
+use torpor_model::WallInterval;
 use torpor_model::call::job::{AttemptResult, JobCall, JobId, JobOp, JobRequest, NewJob};
 use torpor_model::key_value::{KeyValueCall, KeyValueOp};
 
@@ -18,7 +19,7 @@ impl Group {
         let call = KeyValueCall { store: String::new(), op };
         let access = Access { service: service("s"), generation: Generation(1), call };
         let found =
-            self.run(Command::KeyValue(KeyValueCommand::new(access, self.token(), 1 << 20)));
+            self.run(Command::KeyValue(KeyValueCommand::new(access, self.token(), 1 << 24)));
         assert!(matches!(found, ShardResponse::KeyValue(_)), "{found:?}");
     }
 
@@ -27,7 +28,8 @@ impl Group {
         let (ended, claims) =
             (ended.into_iter().collect(), Tokens { first: self.token(), count: 1 });
         let visits = vec![Visit { ended, claims: Some(claims), ..Visit::of(service("s")) }];
-        let applied = self.apply(Command::Jobs(JobsCommand { unix_ms, visits }));
+        let applied =
+            self.apply(Command::Jobs(JobsCommand { present: WallInterval::at(unix_ms), visits }));
         applied.jobs.unwrap().prospects[0].1.claimed.first().map(|it| it.claim)
     }
 }
@@ -94,15 +96,36 @@ fn a_restore_opens_the_jobs_that_have_ended_since_a_backup_read_them() {
                 vec![Ended { id: JobId([number; 16]), claim, verdict: Verdict::Done(result) }];
             group.time = GroupTime(if number < 20 { 0 } else { DAY_MS });
             let visits = vec![Visit { ended, ..Visit::of(service("s")) }];
-            group.run(Command::Jobs(JobsCommand { unix_ms: 9000, visits }));
+            group.run(Command::Jobs(JobsCommand { present: WallInterval::at(9000), visits }));
         }
         for row in open {
             restore_row(&row.amendment(), &mut group, &(Hash(0)..=Hash(u64::MAX))).unwrap();
         }
         let is_whole = crate::key_value::stored_bytes(&group, &service("s")).unwrap() == stored;
         let visits = vec![Visit::of(service("s"))];
-        let applied = group.apply(Command::Jobs(JobsCommand { unix_ms: 9000, visits }));
+        let applied =
+            group.apply(Command::Jobs(JobsCommand { present: WallInterval::at(9000), visits }));
         let due = applied.jobs.unwrap().prospects[0].1.due;
         assert_eq!((due, is_whole), (expected.max(1) as u64, callees > 0));
     }
+}
+
+#[test]
+fn a_review_reaches_every_delayed_job_in_entries_of_bounded_size() {
+    const AHEAD_MS: u64 = 1 << 40;
+    let mut group = with_dead_job(Verdict::lost(""));
+    let request = JobRequest::of_tick(&service("s"), "", "/", 0);
+    for number in 0..1500u128 {
+        let (id, request) = (JobId(number.to_be_bytes()), request.clone());
+        let job = NewJob { id, request, delay_ms: 60_000, attempts: 1, backlog: 9999, key: None };
+        group.write_job(JobOp::Send(job.into()), AHEAD_MS);
+    }
+    let mut entry = |unix_ms| {
+        let present = WallInterval::at(unix_ms);
+        let outlook = group.apply(Command::Jobs(JobsCommand { present, visits: Vec::new() })).jobs;
+        outlook.unwrap().waits.unwrap().need_review(present)
+    };
+    assert_eq!([AHEAD_MS, 20_000, 20_000].map(&mut entry), [false, true, false]);
+    let index = crate::jobs::first_indexed(&group).unwrap();
+    assert!(index.is_some_and(|it| (80_000..85_000).contains(&it)), "{index:?}");
 }

@@ -48,7 +48,13 @@ impl Group {
     fn record(&mut self, claimed: &[Due]) {
         let ended = |due: &Due| {
             let firing = Some(due.failed(Code::GuestTrapped.because("")));
-            Ended { service: due.service.clone(), place: due.place, firing, verdict: None }
+            Ended {
+                service: due.service.clone(),
+                place: due.place,
+                firing,
+                verdict: None,
+                recorded_ms: None,
+            }
         };
         self.step(ScheduleCommand::Record(claimed.iter().map(ended).collect()));
     }

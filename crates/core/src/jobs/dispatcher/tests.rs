@@ -27,14 +27,14 @@ fn a_tenant_with_more_backlogs_than_fit_hides_no_other_and_loses_none_of_its_own
     let mut index = BTreeMap::from_iter((0..80_000).map(|it| (it, named("large", it))));
     index.insert(NOW_MS, named("small", 0));
     let mut dispatcher = Dispatcher::default();
-    dispatcher.set_clock(Some(Duration::from_millis(NOW_MS)), NOW);
+    dispatcher.set_clock(Some(WallInterval::at(NOW_MS)), NOW);
     dispatcher.read_index_again();
     read(&mut dispatcher, &index);
     assert!(dispatcher.services.contains_key(&named("small", 0)));
     assert!(dispatcher.services.len() < index.len());
 
     let sent = (named("other", 0), Prospect { due: 1, concurrency: 1, ..Prospect::default() });
-    dispatcher.learn(Outlook { prospects: vec![sent], first_indexed_ms: None }, NOW);
+    dispatcher.learn(Outlook { prospects: vec![sent], ..Outlook::default() }, NOW);
     assert!(dispatcher.services.contains_key(&named("other", 0)));
 
     // Each visit finds that its service has nothing left.
@@ -44,7 +44,7 @@ fn a_tenant_with_more_backlogs_than_fit_hides_no_other_and_loses_none_of_its_own
         let visited = command.visits.into_iter().map(|it| (it.service, Prospect::default()));
         let prospects = Vec::from_iter(visited);
         prospects.iter().filter_map(|(id, _)| times.get(id)).for_each(|it| _ = index.remove(it));
-        dispatcher.applied(Outlook { prospects, first_indexed_ms: None }, NOW);
+        dispatcher.applied(Outlook { prospects, ..Outlook::default() }, NOW);
         read(&mut dispatcher, &index);
     }
     assert_eq!(index.len(), 0);

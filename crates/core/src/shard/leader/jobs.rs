@@ -1,5 +1,6 @@
 //! The leader's part in jobs: it gives its dispatcher the time and the index, and proposes its entries.
 
+use torpor_model::WallInterval;
 use torpor_state::disk::Read;
 use torpor_state::jobs::{JobsCommand, Outlook, Visit};
 use torpor_state::planted::Bug;
@@ -14,8 +15,8 @@ const ENTRY_PARTS: usize = 4;
 
 impl Leader {
     pub(super) fn set_clock_of_jobs(&mut self, io: &Io) {
-        let unix = WallTime::of(self.group, io).map(|time| time.unix);
-        self.scheduler.jobs.set_clock(unix, io.now);
+        let time = WallTime::likeliest(self.group, io);
+        self.scheduler.jobs.set_clock(time.map(|it| it.interval(self.group, io)), io.now);
     }
 
     pub(super) fn run_jobs(&mut self, io: &mut Io) {
@@ -46,7 +47,13 @@ impl Leader {
         unix_ms: u64,
         io: &Io,
     ) {
-        let visit = JobsCommand { unix_ms, visits: vec![Visit::of(access.service.clone())] };
+        let latest =
+            WallTime::likeliest(self.group, io).map(|it| it.interval(self.group, io).latest_ms);
+        let present = WallInterval {
+            earliest_ms: unix_ms,
+            latest_ms: latest.unwrap_or(unix_ms).max(unix_ms),
+        };
+        let visit = JobsCommand { present, visits: vec![Visit::of(access.service.clone())] };
         let query = Box::new(Query::KeyValue { access, bytes_max, present: Present::default() });
         let purpose = Purpose::Query { requester, query, is_overtaken: false };
         self.propose(&Command::Jobs(visit), purpose, io);

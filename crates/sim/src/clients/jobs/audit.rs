@@ -21,8 +21,6 @@ use crate::world::{Script, World, failure};
 const READ_GAP: Duration = ms(300);
 /// Small, so that a listing has several pages.
 const PAGE_JOBS: usize = 25;
-/// A wall clock is read once in a tick, and the machine's clock, which drifts, counts from there.
-const CLOCK_ERROR: Duration = ms(5);
 /// A job that is due later than this was dated by wrong clocks.
 const DUE_WITHIN: Duration = secs(60);
 /// A service whose attempt was refused pauses for a second at most.
@@ -196,7 +194,13 @@ impl World {
         let any = |broken: &dyn Fn(&JobRun) -> bool| job.runs.iter().any(broken);
         let is_one = !self.may_repeat(job);
         let attempts = BTreeSet::from_iter(job.runs.iter().map(|it| it.attempt));
-        let is_early = |it: &JobRun| it.start + CLOCK_ERROR < job.first_sent + job.draft.delay;
+        let is_early =
+            |it: &JobRun| self.has_ended_early(job.first_sent, job.draft.delay, it.start);
+        let is_hasty = |[failed, next]: &[JobRun; 2]| {
+            failed.attempt < next.attempt
+                && !failed.is_unaware
+                && self.has_ended_early(failed.start, settings.backoff.0, next.start)
+        };
         let is_cancelled =
             |it: &JobRun| !it.is_unaware && job.cancelled.is_some_and(|at| at < it.start);
         let purged = self.purges(&job.draft.service).filter_map(|it| match it.result {
@@ -211,7 +215,8 @@ impl World {
         let rules = [
             ("RefusedJobRan", job.refusals == job.sends && !job.runs.is_empty()),
             ("JobChanged", any(&|it| job.accepted.is_some_and(|(id, _)| id != it.id))),
-            ("JobTooEarly", !self.has_a_clock_jumped() && any(&is_early)),
+            ("JobTooEarly", any(&is_early)),
+            ("PauseTooShort", is_one && job.retries == 0 && job.runs.array_windows().any(is_hasty)),
             ("AttemptRepeated", is_one && attempts.len() < job.runs.len()),
             ("TooManyAttempts", any(&|it| it.attempt > settings.attempts * (1 + job.retries))),
             ("CancelledJobRan", is_one && any(&is_cancelled)),

@@ -36,7 +36,7 @@ fn failed(due: &Due, after: Option<Duration>, may_still_act: bool) -> ScheduleCo
     let result = AttemptResult { status: 500, code: None, detail: String::new(), generation: None };
     let verdict = Some(Verdict::Failed { result, after, may_still_act });
     let (service, place, firing) = (due.service.clone(), due.place, answered_500(due));
-    ScheduleCommand::Record(vec![Ended { service, place, firing, verdict }])
+    ScheduleCommand::Record(vec![Ended { service, place, firing, verdict, recorded_ms: None }])
 }
 
 fn failed_in_format_7(due: &Due) -> ScheduleCommand {
