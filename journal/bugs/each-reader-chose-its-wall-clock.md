@@ -15,11 +15,12 @@
 | Who | Now |
 |---|---|
 | Logs | The core tells the interval once a second, and nothing expires without one. Only the oldest segments go, each by its own date, which is no earlier than the interval at its writing. The root's replicas tell their clocks to members that follow no group. |
-| Usage | The tenant's leader dates a report. While clocks dispute the day, reports wait in their nodes' journals. |
+| Usage | The tenant's leader dates a report. While clocks dispute the day and a silent node could settle that, reports wait in their nodes' journals. |
 | Pauses | The leader's entry has the interval, and a pause counts from its late end. So does a failed tick's. |
 | Corrected clocks | A wait also ends once the group's clock has counted its length. The shard notes the latest time at which waits began. When the clocks fall behind that, its leader reviews the delayed jobs, 1,024 in an entry, and moves each to that end. |
 
 **Rejected.** Beginning a wait again when its start lies in the future. A single node that boots in 1970 for some seconds would begin all delays again there, and run them all once its clock is right. The group's clock never gains, so ending by it is safe whichever clock was wrong.
+Waiting out every dispute over the day, as the first fix did: two nodes whose clocks disagreed for good never reported again, which the scenario `collection` found as a leak. With all clocks heard and no majority, the earlier counts.
 Keeping the latest time only in the leader's memory: clocks are often corrected with a restart.
 
 **Cost.** Usage is not reported while too few nodes are up to settle a dispute over the day. In such a dispute a retry also waits for the later clock. A delayed job's record is up to 8 bytes longer. Sends with delays cost a shard one more entry every 5 s. The jobs' command is a new one in store format 8.

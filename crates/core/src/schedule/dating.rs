@@ -107,11 +107,12 @@ impl Scheduler {
         (!time.has_just_jumped(io)).then_some(start_ms).ok_or(Undated::ForNow)
     }
 
-    /// A bill stays for good, so it waits while the clocks dispute the day.
+    /// A bill stays for good, so it waits while the clocks dispute the day, if a silent node could settle that.
     fn today(&mut self, requester: Requester, io: &Io) -> Result<Day, Undated> {
         let time = self.time(requester, false, io)?;
         let today = Day::at(time.unix);
-        match today == Day::at(Duration::from_millis(time.latest_ms)) {
+        let is_clear = today == Day::at(Duration::from_millis(time.latest_ms));
+        match is_clear || WallTime::are_all_heard(self.group, io) {
             true => Ok(today),
             false => Ok(Day::at(self.time(requester, true, io)?.unix)),
         }

@@ -279,6 +279,13 @@ impl WallTime {
         io.config.map.replicas(group).iter().all(|it| io.wall_clocks.recall(*it, io.now).is_some())
     }
 
+    /// Of the clocks that count. No node's return could then end a dispute.
+    pub fn are_all_heard(group: GroupId, io: &Io) -> bool {
+        Voters::of(group, io).is_some_and(|(Voters::Replicas(voters) | Voters::Members(voters))| {
+            voters.iter().all(|it| io.wall_clocks.read(*it, io.now).is_some())
+        })
+    }
+
     /// What the clock that is furthest ahead reads, of those that count.
     pub fn foremost_ms(group: GroupId, io: &Io) -> Option<u64> {
         let (Voters::Replicas(voters) | Voters::Members(voters)) = Voters::of(group, io)?;
