@@ -1757,9 +1757,10 @@ components:
         next: {type: [string, "null"]}
     Stored:
       type: object
-      required: [component, warnings]
+      required: [component, preparable, warnings]
       properties:
         component: {$ref: "#/components/schemas/Digest"}
+        preparable: {type: boolean, description: "Its top-level code reads settings, so a node runs that again with them"}
         warnings: {type: array, items: {type: string}, description: "Why it may give wrong answers, such as JavaScript from componentize-js"}
     StoredFiles:
       type: object

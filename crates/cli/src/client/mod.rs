@@ -193,6 +193,7 @@ impl Client {
 
     /// An upload that no generation names changes no service, so its fate is never in doubt.
     pub async fn upload(&self, id: &ServiceId, digest: Digest, code: Bytes) -> anyhow::Result<()> {
+        let needs_preparing = matches!(torpor_snapshot::prepare_when(&code), Ok(Some(_)));
         let ask = Ask::new(Method::PUT, format!("{}/components/{digest}", service_path(id)));
         let (meter, bytes) = (ask.meter.clone(), code.len());
         let stage = || match meter.bytes() {
@@ -200,7 +201,11 @@ impl Client {
             _ => "sent; the cluster compiles and stores it".into(),
         };
         let ask = Ask { wait: UPLOAD_TIMEOUT, ..ask.with_body("application/wasm", code) };
-        output::waiting(stage, self.send(ask)).await?;
+        let answer = output::waiting(stage, self.send(ask)).await?;
+        if needs_preparing && parse::<serde_json::Value>(&answer)?["preparable"] != true {
+            let cause = "its top-level code reads settings, and the cluster is of an earlier release: upgrade that first";
+            anyhow::bail!(Exit::Refused.because(cause));
+        }
         Ok(())
     }
 

@@ -91,3 +91,24 @@ fn a_bare_component_keeps_a_route_and_drops_none() {
     cluster.cli(&["deploy", &repo(HELLO)]).fails(1, "deploy its manifest");
     assert_eq!(cluster.cli(&["status", "--json"]).json()["generation"], 3);
 }
+
+#[test]
+fn a_component_that_needs_preparing_goes_only_to_a_node_that_prepares_it() {
+    use std::io::Write;
+
+    let (cluster, node) =
+        (Cluster::unfounded(1), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let mut component = std::fs::read(crate::harness::repo(crate::harness::HELLO)).unwrap();
+    component.extend(b"\0\x14\x12torpor:preparation\x02");
+    std::fs::write(cluster.path("app.wasm"), component).unwrap();
+    let address = node.local_addr().unwrap().to_string();
+    std::thread::spawn(move || {
+        for mut client in node.incoming().map(Result::unwrap) {
+            crate::late_orders::read_request(&client);
+            let head = "HTTP/1.1 201 Created\r\nconnection: close\r\ncontent-length: 2";
+            write!(client, "{head}\r\n\r\n{{}}").unwrap();
+        }
+    });
+    let mut deploy = cluster.command(&["deploy", "app.wasm", "--server", &address]);
+    crate::harness::run(deploy.env("TORPOR_TOKEN", "any")).fails(3, "upgrade that first");
+}

@@ -385,9 +385,11 @@ impl ControlEdge {
         let seat = self.ask_for_room(seat, &service, digest, component.len()).await?;
         let (role, warnings) = self.code.inspect(component.clone()).await?;
         let (bundle, facts) = self.code.compile(seat.tenant(), digest, component).await?;
+        let preparable = matches!(role, torpor_model::files::Role::Preparable(_));
         let request = ControlRequest::Upload { service, component: digest, facts, role };
         let reply = seat.ask(request, Some(bundle));
-        Ok(render::stored(reply.await?, &json!({ "component": digest, "warnings": warnings })))
+        let stored = json!({ "component": digest, "preparable": preparable, "warnings": warnings });
+        Ok(render::stored(reply.await?, &stored))
     }
 
     async fn ready(&self) -> Result<Answer, Problem> {
