@@ -19,7 +19,7 @@
 | Give a call for another path to the component | The usual component guards a prefix, and passes all else on to its files |
 | Redirect the component's own request too | `fetch` follows it. So a component gets 400 for a needless escape, and 404 at another path. It may still escape a file's name as `encodeURIComponent` does. |
 | Cloudflare's spelling, which escapes `@` and `,` | A guard on `/@team/` would never see its own prefix |
-| Count every alias of a page | `/blog/*` matches `/blog/`, which would have hidden the public `blog.html` |
+| Count every alias of a page | `/blog/*` matches `/blog/`, which would have hidden the public `blog.html`. Counting none was wrong too: a tester found `admin/index.html` open beside the pattern `/admin`. An alias counts if a pattern spells it out. |
 
 An exception such as `!/login` takes the file out by either of its paths, or `/*` would have guarded `login.html`.
 

@@ -8,4 +8,6 @@
 
 **Fix.** The call carries its caller's whole route. The engine sends the host that was asked for in `Asked-Host`, which counts only from a component.
 
+**The first fix lost the rules** whenever the call went to another node, which a tester found under load. The binary encoding of a route's settings skips its pages, and the test varied only a field outside them.
+
 **Tests.** `a_components_own_file_has_its_callers_settings_at_any_holder` and `only_a_component_names_the_host_for_rules`.

@@ -103,8 +103,12 @@ impl<H: Host> Site<'_, H> {
                 Some(handling) if name == index => Some(page_path(folder, true, handling)),
                 Some(handling) => path.strip_suffix(HTML).map(|it| page_path(it, false, handling)),
             };
+            let slashed = page.as_deref().map(|it| url_of(&with_slash(it.trim_end_matches('/'))));
+            let aliases =
+                Vec::from_iter(slashed.iter().flat_map(|it| [it.trim_end_matches('/'), it]));
             let urls = Vec::from_iter(page.as_deref().into_iter().chain([path]).map(&url_of));
-            pages.guarded_among(&Vec::from_iter(urls.iter().map(String::as_str))).map(str::to_owned)
+            let urls = Vec::from_iter(urls.iter().map(String::as_str));
+            pages.guarded_with_aliases(&urls, &aliases).map(str::to_owned)
         };
         guarded_path_of(&file.path)
             .or_else(|| guarded_path_of(original.filter(|_| *precompressed)?))

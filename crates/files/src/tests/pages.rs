@@ -208,6 +208,8 @@ fn a_guarded_file_is_served_only_at_a_guarded_path() {
         ("/file", "auto-trailing-slash", "/en/file.html", "/file", "file.html"),
         ("/folder/*", "drop-trailing-slash", "/folder", "/folder/index.html", "folder/index.html"),
         ("/folder/*", "none", "/en/folder/404.html", "/folder/404.html", "folder/404.html"),
+        ("/folder", "auto-trailing-slash", "/folder/", "/folder", "folder/index.html"),
+        ("/file/", "auto-trailing-slash", "/file", "/file/", "file.html"),
         ("/a.css", "none", "/a.css.gz", "/a.css", "a.css"),
     ] {
         let mut site = site(json!({"component_first": [format!("/site{pattern}")],
@@ -231,6 +233,14 @@ fn the_component_decides_on_a_guarded_fallback_but_not_on_a_page_that_is_taken_o
     assert_eq!(paths.map(|it| outcome(&mut site, it)), ["file.html", "component", "component"]);
     site.order.asker = Asker::Component;
     assert_eq!(paths.map(|it| outcome(&mut site, it)), ["file.html", "both.html", "index.html"]);
+}
+
+#[test]
+fn a_pattern_for_what_is_below_a_page_leaves_the_page_public() {
+    let mut site =
+        site(json!({"component_first": ["/site/file/*"], "html_handling": "auto-trailing-slash"}));
+    site.order.asker = Asker::ClientOfBoth;
+    assert_eq!(outcome(&mut site, "/file"), "file.html");
 }
 
 #[test]

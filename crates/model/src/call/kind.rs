@@ -49,18 +49,20 @@ impl Kind {
     }
 }
 
-/// A route's own encoding leaves out the settings of its files.
+/// A route's own encoding leaves out the settings of its files, and theirs leaves out the pages.
 mod with_settings {
     use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
     use crate::Route;
+    use crate::files::Files;
 
     pub fn serialize<S: Serializer>(route: &Route, to: S) -> Result<S::Ok, S::Error> {
-        (route, &route.files).serialize(to)
+        (route, route.files.as_ref().map(|it| (it, &it.pages))).serialize(to)
     }
 
     pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Box<Route>, D::Error> {
-        let (route, files) = <(Route, _)>::deserialize(from)?;
+        let (route, files) = <(Route, Option<(Files, _)>)>::deserialize(from)?;
+        let files = files.map(|(files, pages)| Files { pages, ..files }.into());
         Ok(Route { files, ..route }.into())
     }
 }

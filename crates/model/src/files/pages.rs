@@ -64,17 +64,30 @@ impl Pages {
 
     /// Of the paths of one file, the first that is the component's. None is if a pattern takes any of them out again.
     pub fn guarded_among<'a>(&self, paths: &[&'a str]) -> Option<&'a str> {
+        self.guarded_with_aliases(paths, &[])
+    }
+
+    /// `aliases` only lead to the file. They count if a pattern spells them out, as `/blog/*` says nothing of `blog.html`.
+    pub fn guarded_with_aliases<'a>(
+        &self,
+        paths: &[&'a str],
+        aliases: &[&'a str],
+    ) -> Option<&'a str> {
         if self.component_first.is_empty() {
             return None;
         }
-        let is_named = |path: &str, is_negative: bool| {
-            let (address, patterns) = (Address::new("", path), self.component_first.iter());
-            patterns
-                .filter(|it| it.starts_with('!') == is_negative)
-                .any(|it| address.matches(it.trim_start_matches('!')).is_some())
+        let first_named = |is_negative: bool| {
+            let is_named = |path: &str, is_alias: bool| {
+                let (address, patterns) = (Address::new("", path), self.component_first.iter());
+                patterns
+                    .filter(|it| it.starts_with('!') == is_negative)
+                    .filter_map(|it| address.matches(it.trim_start_matches('!')))
+                    .any(|captures| !is_alias || captures == Default::default())
+            };
+            let own = paths.iter().find(|it| is_named(it, false));
+            own.or_else(|| aliases.iter().find(|it| !is_negative && is_named(it, true))).copied()
         };
-        let guarded = paths.iter().find(|path| is_named(path, false))?;
-        (!paths.iter().any(|path| is_named(path, true))).then_some(guarded)
+        first_named(false).filter(|_| first_named(true).is_none())
     }
 
     pub(super) fn validate(&self) -> Result<(), Invalid> {

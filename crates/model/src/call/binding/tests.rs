@@ -85,7 +85,9 @@ fn a_private_job_needs_a_header_that_no_client_can_pass_on() {
 }
 
 fn site(fallback: &str) -> Route {
-    let files = crate::files::Files { fallback: Some(fallback.into()), ..Default::default() };
+    let pages = crate::files::Pages { component_first: vec!["/a".into()], ..Default::default() };
+    let files =
+        crate::files::Files { fallback: Some(fallback.into()), pages, ..Default::default() };
     Route { prefix: "/".into(), component: Digest::of(b"listing"), files: Some(files.into()) }
 }
 
