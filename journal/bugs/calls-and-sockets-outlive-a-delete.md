@@ -15,3 +15,4 @@ A prune of a service that 0.6.0 deleted still forgets its jobs' keys, as a store
 **Cost.** A header of a few bytes on attempts and on a service's calls to itself.
 
 **Tests.** `lives`, and `a_node_that_misses_a_delete_and_the_next_deploy_still_closes_the_old_connections`.
+`a_hold_closes_the_sockets_of_a_node_that_was_cut_off_from_it` and `a_prune_of_a_deleted_service_keeps_its_ended_jobs_keys` show what is left, and are expected to fail.

@@ -53,8 +53,8 @@ pub(crate) enum Signal {
     Confirm(CallId, Point),
     /// Unless it is confirmed by now, it never will be.
     Discard(CallId),
-    /// A keyed call has no route, but its key may still have an outcome.
-    Recall(Box<AcceptedCall>, Box<torpor_model::call::Reply>),
+    /// A keyed call has no route, but its key may still have an outcome, or a job that this generation reaches.
+    Recall(Box<AcceptedCall>, Box<torpor_model::call::Reply>, Option<torpor_model::Generation>),
     /// A forwarded call is held to a timeout that ends before its entry would miss this node.
     ShortTimeout(CallId),
     /// A call may run.

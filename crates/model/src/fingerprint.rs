@@ -12,6 +12,7 @@ use std::fmt;
 use serde::de::{SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::call::job::asks_for_job;
 use crate::call::{Call, Headers, Request, header};
 use crate::domain::Host;
 use crate::removed_headers::{FORWARDED_FOR, FORWARDED_PROTO, reaches_guest, replacement};
@@ -25,6 +26,8 @@ const NEARLY_ALL: &str = "*";
 /// In that list it comes before the request's custom domain, or stands alone for a service's own addresses.
 /// Records of 0.4.0 and earlier lack it, and match any.
 const SITE: char = '@';
+/// In that list, it marks a request that one release runs as a call, and another keeps as a job.
+const CALL_OR_JOB: &str = "?";
 /// What clients, proxies and tracers set anew for each attempt. None of it says who is asking.
 const PER_ATTEMPT: [&str; 38] = [
     "accept",
@@ -107,6 +110,7 @@ pub struct KeyedRequest {
     request: Digest,
     site: String,
     headers: Headers,
+    is_call_or_job: bool,
 }
 
 impl Fingerprint {
@@ -134,7 +138,7 @@ impl Call {
 }
 
 impl KeyedRequest {
-    /// Takes out of the `request` what [`Call::hash_ahead`] has put there. `domain` is the cluster's own.
+    /// Takes its delay out of the `request`, and what [`Call::hash_ahead`] has put there. `domain` is the cluster's own.
     pub fn new(
         service: ServiceId,
         key: CallKey,
@@ -146,12 +150,17 @@ impl KeyedRequest {
         request.headers.retain(|name| name != DIGEST_HEADER);
         let custom = Host::custom(&request.authority, domain);
         let site = format!("{SITE}{}", custom.as_ref().map_or("", Host::as_str));
-        KeyedRequest { service, key, request: digest, site, headers: request.headers.clone() }
+        let is_call_or_job = asks_for_job(request) && request.header(header::DELAY_MS).is_none();
+        // A sender that repeats a job may ask for what is left of its delay.
+        request.headers.retain(|name| name != header::DELAY_MS);
+        let headers = request.headers.clone();
+        KeyedRequest { service, key, request: digest, site, headers, is_call_or_job }
     }
 
     pub fn fingerprint(&self, named: Option<&[String]>, secret: Option<&SecretKey>) -> Fingerprint {
         let mut headers = self.credential_names(named);
         headers.push(self.site.clone());
+        headers.extend(self.is_call_or_job.then(|| CALL_OR_JOB.into()));
         let hash = self.hash(Some(&headers), secret.unwrap_or(&SecretKey::NONE));
         let credentials = Some(Credentials { headers: Some(headers), hash });
         Fingerprint { request: self.request, credentials }
@@ -171,6 +180,12 @@ impl KeyedRequest {
     /// Whether the request that left `first` had its method, path and body.
     pub fn resembles(&self, first: &Fingerprint) -> bool {
         self.request == first.request
+    }
+
+    /// Whether that request may have been this one, which a release with or without `[jobs]` took the other way.
+    pub fn may_repeat_otherwise(&self, first: &Fingerprint) -> bool {
+        let mut names = first.credentials.iter().flat_map(|it| it.headers.iter().flatten());
+        self.resembles(first) && names.any(|it| it == CALL_OR_JOB)
     }
 
     /// Whether this may wait for, and be given, the `outcome` of the request that left `first`.

@@ -27,7 +27,7 @@ use super::once::Once;
 use super::rows::{self, DiskError, Key, Row, Rows, RowsMut, Space, Stop};
 use super::storage::ROW_OVERHEAD_BYTES;
 use super::tenants::erased;
-use super::{Query, ShardResponse, Terms, Token, WriteClaim, catalog, jobs};
+use super::{Query, ShardResponse, Terms, Token, WriteClaim, catalog, jobs, restored_keys};
 use crate::map::Hash;
 use crate::planted::{Bug, Planted};
 
@@ -218,6 +218,13 @@ impl KeyValueCommand {
             false => once.apply(rows, clock, write, was_done)?.flatten(),
             true => write(rows)?,
         };
+        let result = match result {
+            Ok(accessed) if self.token.is_from_a_key() => {
+                let write = (&self.access.service, self.token);
+                restored_keys::judge_write(rows, clock, write, has_written)?.map(|()| accessed)
+            }
+            result => result,
+        };
         for claim in self.claims.iter().filter(|_| has_written) {
             claim.leave(rows, clock, &self.access.service)?;
         }
@@ -254,8 +261,8 @@ impl KeyValueCommand {
         let (service, store) = (&self.access.service, self.access.open(rows, self.present)?);
         let before = store.account;
         if let KeyValueOp::Job(call) = &self.access.call.op {
-            let reply =
-                jobs::write(rows, (service, before), (call, self.quota_bytes), now, planted)?;
+            let call = (call, self.access.generation, self.quota_bytes);
+            let reply = jobs::write(rows, (service, before), call, now, planted)?;
             return Ok(Accessed { reply: KeyValueReply::Job(reply.into()), grown_bytes: 0 });
         }
         let (edits, reply) =

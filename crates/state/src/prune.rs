@@ -106,6 +106,10 @@ impl PruneCommand {
         if newest.len() == 1 && rules == Rules::Current {
             key_value::protect(rows, service, "keeping only one generation")?;
         }
+        // A hold that was lifted after the delete has left a second generation with no release.
+        if keep == 2 && newest.len() == 2 && newest.iter().all(|it| it.record.release.is_none()) {
+            key_value::protect(rows, service, "keeping only two generations")?;
+        }
         let generations = code::drop_history(rows, service, keep, clock, rules)?;
         let Walk { seen, gone: uploads, next } = forget_unnamed(rows, service, from, clock.now)?;
         if generations + uploads > 0 && rules == Rules::Current {

@@ -20,7 +20,7 @@ use crate::jobs::doubted::{self, JobRow};
 use crate::legacy::migration;
 use crate::map::{ClusterMap, Hash};
 use crate::planted::{Bug, Planted};
-use crate::{LastingDeletion, Lifecycle, NewStanding, ShardResponse, Standing};
+use crate::{LastingDeletion, Lifecycle, NewStanding, ShardResponse, Standing, State};
 
 /// How far numbers skip at the least, even if the clock is wrong.
 const GENERATIONS_SKIPPED_MIN: u64 = 1_000_000;
@@ -270,5 +270,11 @@ impl Row {
         let names = self.key.strip_prefix(&[Space::Generation as u8])?.get(size_of::<Hash>()..)?;
         let stored: StoredGeneration = rows::decode(&self.value).ok()?;
         Some((home::service_named(names)?, stored.record))
+    }
+
+    /// If it is a generation, the state in which that left its service. A service's first such row is its newest.
+    pub fn state(&self) -> Option<(ServiceId, State)> {
+        let names = self.key.strip_prefix(&[Space::Generation as u8])?.get(size_of::<Hash>()..)?;
+        Some((home::service_named(names)?, State::in_row(&self.value).ok()?.1))
     }
 }

@@ -9,11 +9,12 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use torpor_model::fingerprint::Fingerprint;
 use torpor_model::limits::{KEY_RETENTION_MAX, TIMEOUT_MAX};
-use torpor_model::{CallKey, Code, Generation, Outcome, ServiceId};
+use torpor_model::{CallKey, Code, Digest, Generation, Outcome, Problem, ServiceId};
 
+use crate::data_account::Account;
 use crate::expiry::{self, GroupClock, GroupTime};
 use crate::map::{Hash, RecoveryEpoch};
-use crate::rows::{DiskError, Key, Rows, RowsMut, Space, Stop};
+use crate::rows::{self, DiskError, Key, Rows, RowsMut, Space, Stop};
 use crate::tenants::erased;
 use crate::{
     CallRecord, Incarnation, Point, Recorded, ShardResponse, Token, Written, Wrote, ledger,
@@ -120,6 +121,34 @@ pub(crate) fn judge(
         }
     }
     Ok(ShardResponse::CallThatWrote(record, wrote.into()))
+}
+
+/// For a write with an owner's key, which `is_new` or else replayed. Its receipt does not say when it was made. So once a
+/// service has been restored, each such write leaves a mark that names the epoch of its data.
+pub(crate) fn judge_write(
+    rows: &mut impl RowsMut,
+    clock: &mut GroupClock,
+    (service, token): (&ServiceId, Token),
+    is_new: bool,
+) -> Result<Result<(), Problem>, DiskError> {
+    let hash = Hash::of_service(service);
+    if rows.get(&key(hash).0)?.is_none() {
+        return Ok(Ok(()));
+    }
+    let Digest(name) = Digest::of(&rows::encode(&(token, Account::load(rows, service)?.epoch)));
+    let mark = Key::new(Space::Once).number(hash.0).bytes(&name);
+    if is_new {
+        // It outlasts the receipt, and may have outlasted an earlier one.
+        if let Some(until) = mark.get(rows)? {
+            expiry::forget_now(rows, &mark, until)?;
+        }
+        let until = clock.now + 2 * Token::OWNER_RETENTION;
+        clock.keep(rows, mark, &until, until, None)?;
+    } else if rows.get(&mark.0)?.is_none() {
+        let detail = "it was done before a restore or a purge, which may have taken it back";
+        return Ok(Err(Code::LeaseLost.because(detail)));
+    }
+    Ok(Ok(()))
 }
 
 impl RestoreOutcome {

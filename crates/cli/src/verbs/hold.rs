@@ -15,5 +15,10 @@ pub struct Arguments {
 pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()> {
     let id = arguments.service.id(settings)?;
     let made = settings.client()?.hold(&id, !arguments.lift).await?;
-    acknowledge(settings, &id, made, if arguments.lift { "is served again" } else { "is on hold" })
+    acknowledge(
+        settings,
+        &id,
+        made,
+        if arguments.lift { "is no longer on hold" } else { "is on hold" },
+    )
 }

@@ -11,7 +11,7 @@ use crate::settings::{Service, Settings};
 pub struct Arguments {
     #[command(flatten)]
     service: Service,
-    /// How many of the newest generations stay. A deleted service that has data keeps at least two
+    /// How many of the newest generations stay. A deleted service that has data keeps its last release
     #[arg(long, default_value_t = PRUNE_KEEP_DEFAULT)]
     keep: NonZeroU32,
 }

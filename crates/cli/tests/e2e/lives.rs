@@ -30,6 +30,20 @@ fn a_hold_outlasts_a_delete_until_the_operator_lifts_it_or_purges_the_service() 
 }
 
 #[test]
+fn a_prune_after_a_delete_and_a_lifted_hold_leaves_the_way_back_to_the_data() {
+    let cluster = Cluster::start(1);
+    cluster.deploy("app", CAPABLE, JOBS);
+    guest(&cluster, 0, "app", "kv default set k\nkept");
+    for step in [&["hold", "app"][..], &["delete", "app"], &["hold", "app", "--lift"]] {
+        cluster.cli(step).ok();
+    }
+    cluster.cli(&["prune", "app"]).fails(4, "would erase its key-value data");
+    cluster.cli(&["prune", "app", "--keep", "3"]).ok();
+    cluster.cli(&["rollback", "app"]).ok();
+    assert_eq!(guest(&cluster, 0, "app", "kv default get k"), "kept");
+}
+
+#[test]
 fn a_jobs_key_outlasts_a_delete_a_prune_and_a_deploy() {
     let cluster = Cluster::start(1);
     cluster.deploy("app", CAPABLE, JOBS);

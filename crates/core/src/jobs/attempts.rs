@@ -66,7 +66,12 @@ impl Attempts {
         let request = match request.open(&service, secret) {
             Ok(request) => request,
             Err(problem) => {
-                let verdict = Verdict::Blocked(AttemptResult::of_problem(&problem, None));
+                let result = AttemptResult::of_problem(&problem, None);
+                // A node may yet be given its key. But one that has another cannot tell if the job's is lost for good.
+                let verdict = match secret {
+                    None => Verdict::Blocked(result),
+                    Some(_) => Verdict::Failed { result, after: None, may_still_act: false },
+                };
                 let ended = Ended { id, claim, verdict };
                 return Err(Box::new(Finished { service, term, ended, waited: None }));
             }

@@ -47,7 +47,9 @@ impl Node {
                     }
                 }
                 Signal::Discard(id) => self.cells.discard(id, io),
-                Signal::Recall(accepted, refusal) => self.keyed.recall(*accepted, refusal, io),
+                Signal::Recall(accepted, refusal, of_jobs) => {
+                    self.keyed.recall(*accepted, refusal, of_jobs, io)
+                }
                 Signal::ShortTimeout(id) => self.resolver.short_timeouts.push(id),
                 Signal::Admit(pinned) => self.cells.admit(pinned, leases, io),
                 Signal::Record(id, fenced, wrote) => {

@@ -14,8 +14,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub use self::saved::{JobRest, SavedJob};
-pub use self::sending::{Accepted, Sending, delay_of};
-pub(super) use self::sending::{asks_for_job, can_take};
+pub(super) use self::sending::can_take;
+pub use self::sending::{Accepted, Sending, asks_for_job, delay_of};
 pub use self::settings::{ATTEMPTS_MAX, BACKOFF_MAX, JobSettings};
 use super::{Kind, Request, Scheme, SmolStr, header};
 use crate::fingerprint::Fingerprint;

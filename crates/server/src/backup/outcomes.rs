@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use torpor_model::{Code, Name};
-use torpor_state::backup::tenant::{outcome_in, prefixes_of_outcomes};
+use torpor_state::backup::tenant::{outcome_in, prefixes_of_outcomes, prefixes_of_undone};
 use torpor_state::{SavedOutcome, size_of};
 
 use super::{Fill, Restoring, SavedTenant};
@@ -27,8 +27,10 @@ impl Restoring {
         let age = Duration::from_millis(self.unix_ms.saturating_sub(self.manifest.started_unix_ms));
         let (prefixes, mut bytes) = (prefixes_of_outcomes(), 0);
         for (shard, &(floor, now)) in tenant.ledgers.iter().enumerate() {
+            let undone = self.rows(shard, Some(&prefixes_of_undone())).collect::<Result<_, _>>()?;
             for row in self.rows(shard, Some(&prefixes)) {
-                let found = outcome_in(&row?, &tenant.name, now)?.filter(|it| it.1 > floor);
+                let found =
+                    outcome_in(&row?, &tenant.name, now, &undone)?.filter(|it| it.1 > floor);
                 let Some((service, _, mut saved)) = found else { continue };
                 saved.kept_for = saved.kept_for.saturating_sub(age.saturating_sub(CLOCK_MARGIN));
                 let Some(own) = all.get_mut(&service).filter(|_| !saved.kept_for.is_zero()) else {

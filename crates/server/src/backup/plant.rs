@@ -12,10 +12,10 @@ use torpor_model::secret::SecretKey;
 use torpor_model::tenant::TokenSummary;
 use torpor_model::{Digest, Name, ServiceId};
 use torpor_packs::{Packs, Record};
-use torpor_state::Row;
 use torpor_state::backup::{CODE_ROWS, Part, TOKEN_ROWS};
 use torpor_state::disk::GroupWrite;
 use torpor_state::map::{ClusterMap, GroupId, Hash, NodeId};
+use torpor_state::{Row, State};
 use torpor_store::Store;
 
 use super::code::{Code, SoundCode};
@@ -59,6 +59,8 @@ pub struct Contents {
     pub tally: Tally,
     pub fit: KeyFit,
     pub tokens: Vec<TenantToken>,
+    /// Services that a `tenant restore` was filling. Only a read of all rows finds them.
+    pub half_filled: Vec<ServiceId>,
 }
 
 /// A token that was good at the time of the backup. It may have been revoked since.
@@ -237,7 +239,7 @@ impl Restoring {
         let tally = Tally { shards, rows, components: reader.components()?, ..Tally::default() };
         let fit = KeyFit { is_the_clusters: Some(true), ..KeyFit::default() };
         let (mut contents, prefixes) =
-            (Contents { tally, fit, tokens: Vec::new() }, [TOKEN_ROWS.into()]);
+            (Contents { tally, fit, ..Contents::default() }, [TOKEN_ROWS.into()]);
         for row in (0..self.manifest.shards.len()).flat_map(|it| self.rows(it, Some(&prefixes))) {
             contents.tokens.extend(TenantToken::of(&row?));
         }
@@ -248,18 +250,24 @@ impl Restoring {
     /// Reads all rows, and all code if `with_code`.
     pub fn check(&self, with_code: bool) -> anyhow::Result<Contents> {
         let key = self.key()?;
-        let Contents { mut tally, mut fit, mut tokens } = Contents::default();
+        let Contents { mut tally, mut fit, mut tokens, mut half_filled } = Contents::default();
         let given = key.as_ref().map(secret_key::check_value);
         fit.is_the_clusters = given.zip(self.manifest.key).map(|(given, own)| given == own);
         let mut sound = SoundCode::default();
         for shard in 0..self.manifest.shards.len() {
             tally.shards += 1;
-            let mut names = Vec::new();
+            let (mut names, mut last) = (Vec::new(), None);
             for row in self.rows(shard, None) {
                 let row = row?;
                 tally.rows += 1;
                 fit.add(&row, key.as_ref());
                 tokens.extend(TenantToken::of(&row));
+                if let Some((service, state)) = row.state()
+                    && last.replace(service.clone()).as_ref() != Some(&service)
+                    && matches!(state, State::Filling(_))
+                {
+                    half_filled.push(service);
+                }
                 names.extend(row.code().map(|(_, name)| name));
             }
             tally.components += names.len() as u64;
@@ -269,7 +277,7 @@ impl Restoring {
             }
         }
         tokens.sort_by(|one, other| one.tenant.cmp(&other.tenant));
-        Ok(Contents { tally, fit, tokens })
+        Ok(Contents { tally, fit, tokens, half_filled })
     }
 
     /// Fills the store of a founder, whose `map` has a shard at each of [`Restoring::starts`].

@@ -46,7 +46,7 @@ struct Socket {
 }
 
 impl Channels {
-    fn open(&self) -> Vec<SocketId> {
+    pub fn open(&self) -> Vec<SocketId> {
         self.sockets.iter().filter(|(_, it)| !it.record.is_closed).map(|(id, _)| *id).collect()
     }
 

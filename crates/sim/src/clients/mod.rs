@@ -62,7 +62,7 @@ pub struct Clients {
     pub edge: edge::Edge,
     images: images::Images,
     doors: doors::Doors,
-    channels: channels::Channels,
+    pub channels: channels::Channels,
     /// The keys that a name's next owner has sent too. The history tells its use of them apart.
     reused_keys: BTreeSet<CallKey>,
     domain: domains::Domain,

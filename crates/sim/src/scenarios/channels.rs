@@ -140,3 +140,39 @@ fn leave_at_a_deposed_leader(world: &mut World, room: &Room) {
     world.run_for(ms(1950));
     world.toggle(socket.expect("the service is deployed"), room.channel.clone());
 }
+
+#[cfg(test)]
+mod tests {
+    use torpor_model::api::Change;
+
+    use super::*;
+    use crate::Plan;
+    use crate::dice::Dice;
+    use crate::setup::Setup;
+
+    #[test]
+    fn a_hold_closes_the_sockets_of_a_node_that_was_cut_off_from_it() {
+        let is_closed_after = |holds: &[bool]| {
+            let mut world = World::new(Plan::default(), Setup::calm(5), Dice::new(0), None);
+            world.nodes().for_each(|node| world.start(node));
+            world.wait_until_ready().unwrap();
+            let service = add_tenant(&mut world, "app", 1).unwrap().remove(0);
+            let (shard, channel) = (world.shard_of(&service), world.any_channel());
+            let leader = world.leader_of(shard).unwrap();
+            let entry = world.nodes().find(|it| *it != leader).unwrap();
+            world.open_socket(entry, service.clone(), channel).unwrap();
+            world.run_for(secs(2));
+            let (from, to) = world.nodes().partition(|node| *node == entry);
+            world.raise(Barrier { from, to, both_ways: true, lane: None, holds: false }, secs(8));
+            for &is_on in holds {
+                let hold = world.keyed_change(service.clone(), Change::Hold { is_on });
+                world.ask(Some(leader), &hold).unwrap().unwrap();
+            }
+            world.run_for(secs(30));
+            world.clients.channels.open().is_empty()
+        };
+        assert!(!is_closed_after(&[]) && is_closed_after(&[true]));
+        let is_closed = is_closed_after(&[true, false]);
+        torpor_check::expect_failure("the route shows no past hold", || assert!(is_closed));
+    }
+}

@@ -283,6 +283,33 @@ mod tests {
     }
 
     #[test]
+    fn backlogs_under_several_leaders_leave_a_part_of_the_quota_to_callers() {
+        let most_at_once = |backlogs| {
+            let mut world = World::new(Plan::default(), Setup::calm(3), Dice::new(0), None);
+            let tenant = deployed(&mut world).unwrap().tenant;
+            let services = world.name_services_of(tenant.as_str(), backlogs);
+            for service in &services {
+                world.deploy(service, None).unwrap();
+            }
+            world.set_quotas(tenant, [(Quota::ConcurrentCalls, Some(8))].into()).unwrap();
+            world.run_for(secs(11));
+            for service in services.iter().cycle().take(48) {
+                let draft = JobDraft { delay: secs(2), ..JobDraft::of(service, "/sleep/2000") };
+                send(&mut world, draft).unwrap();
+            }
+            world.run_for(secs(20));
+            let runs = world.clients.jobs.all.iter().flat_map(|it| &it.runs);
+            let starts = Vec::from_iter(runs.map(|it| it.start));
+            let running =
+                |at| starts.iter().filter(|it| *it <= at && *at < **it + ms(1800)).count();
+            starts.iter().map(running).max().unwrap()
+        };
+        assert_eq!(most_at_once(1), 6);
+        let most = most_at_once(6);
+        torpor_check::expect_failure("each leader counts the same room", || assert!(most <= 6));
+    }
+
+    #[test]
     fn a_backlog_does_not_take_every_cell_that_comes_free() {
         for (tenant, cells) in [("t1", 1), ("t0", 1), ("t0", 8)] {
             let mut setup = Setup::calm(1);
@@ -388,6 +415,26 @@ mod tests {
         world.hosts(node).for_each(|host| world.kill_host(node, host));
         world.audit_jobs().unwrap();
         assert_eq!(world.clients.jobs.all[number].runs.len(), 2);
+    }
+
+    #[test]
+    fn a_tick_whose_work_after_its_response_is_cut_runs_again() {
+        let runs_again = |path| {
+            let mut world = World::new(Plan::default(), Setup::calm(1), Dice::new(0), None);
+            let (service, node) = (deployed(&mut world).unwrap(), world.any_entry().unwrap());
+            let (upload, mut change) = world.draft_deploy(&service, 100);
+            let Change::Deploy { revision, .. } = &mut change else { unreachable!() };
+            let schedule = Schedule::new("* * * * * *".parse().unwrap(), path);
+            add_schedule(Schedule { attempts: 2, ..schedule }, revision);
+            world.deploy_draft(&service, None, (upload, change)).unwrap();
+            world.run_for(secs(3));
+            world.hosts(node).for_each(|host| world.kill_host(node, host));
+            world.run_for(secs(15));
+            !world.clients.jobs.ticks.is_empty()
+        };
+        assert!(runs_again("/sleep/5000"));
+        let runs_again = runs_again("/sleep/5000/after/data");
+        torpor_check::expect_failure("its response has decided", || assert!(runs_again));
     }
 
     /// So many jobs come due in a second that the leader's cells cannot take them all. `fault` gets the leader and

@@ -20,8 +20,8 @@ use crate::rows::{self, DiskError, Key, Row, Rows, Space};
 use crate::spaces::Layout;
 use crate::unsettled::lost_in_backup;
 use crate::{
-    CallRecord, GroupClock, GroupTime, Life, LogSegments, Point, SavedOutcome, Standing, State,
-    catalog, key_value, secrets,
+    CallRecord, GroupClock, GroupTime, Life, LogSegments, Point, SavedOutcome, ShardResponse,
+    Standing, State, catalog, key_value, restored_keys, secrets,
 };
 
 /// Some rows of one shard.
@@ -209,6 +209,11 @@ impl DataReader {
     }
 }
 
+/// Begin the rows that tell which writes earlier restores took back.
+pub fn prefixes_of_undone() -> Vec<Bytes> {
+    vec![vec![Space::Undone as u8].into()]
+}
+
 /// Begin the rows that [`outcome_in`] reads.
 pub fn prefixes_of_outcomes() -> Vec<Bytes> {
     vec![vec![Space::Call as u8].into(), vec![UNSETTLED, Space::Call as u8].into()]
@@ -219,6 +224,7 @@ pub fn outcome_in(
     row: &Row,
     tenant: &Name,
     now: GroupTime,
+    undone: &Excerpt,
 ) -> Result<Option<(Name, Generation, SavedOutcome)>, DiskError> {
     let key = row.key.strip_prefix(&[UNSETTLED]).unwrap_or(&row.key);
     let mut names = Layout::Service.names(key).unwrap_or_default().split(|byte| *byte == 0);
@@ -228,7 +234,13 @@ pub fn outcome_in(
     let mut next = || str::from_utf8(names.next()?).ok();
     let named = (|| Some((next()?.parse().ok()?, next()?.parse().ok()?)))();
     let (service, key) = named.ok_or_else(|| DiskError::Damaged("a key has no name".into()))?;
-    let CallRecord { request, generation, kept_until, recorded, .. } = rows::decode(&row.value)?;
+    let (record, wrote) = rows::decode_extended(&row.value)?;
+    let (ShardResponse::Call(record) | ShardResponse::CallThatWrote(record, _)) =
+        restored_keys::judge(undone, record, wrote)?
+    else {
+        unreachable!("it gives the record back")
+    };
+    let CallRecord { request, generation, kept_until, recorded, .. } = record;
     let recorded = recorded.unwrap_or_else(|| lost_in_backup().into());
     let kept_for = Duration::from_millis(kept_until.0.saturating_sub(now.0));
     Ok(Some((service, generation, SavedOutcome { key, request, recorded, kept_for })))

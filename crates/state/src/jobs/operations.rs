@@ -1,15 +1,15 @@
 //! What senders and owners do with jobs. Each is a key-value operation, and so has its fence and its receipt.
 
 use torpor_model::call::job::{Cursor, JobCall, JobId, JobOp, JobPage, JobReply, JobState, NewJob};
-use torpor_model::{Code, Problem, ServiceId};
+use torpor_model::{Code, Generation, Problem, ServiceId};
 
 use super::queue::{Job, Lane, OPEN_BYTES, Place, Queue, RECORD_BYTES, Time};
 use super::saved;
 use super::verdict::still_acts_ms;
-use crate::GroupTime;
 use crate::data_account::Account;
 use crate::planted::{Bug, Planted};
 use crate::rows::{Rows, RowsMut, Stop};
+use crate::{GroupTime, catalog};
 
 /// The records of jobs that are done and had no key: at most this many, and about this part of the quota.
 const DONE_MAX: u64 = 100_000;
@@ -30,7 +30,7 @@ pub(crate) fn growth_bytes_max(call: &JobCall) -> u64 {
 pub(crate) fn write(
     rows: &mut impl RowsMut,
     data: (&ServiceId, Account),
-    (call, quota_bytes): (&JobCall, u64),
+    (call, generation, quota_bytes): (&JobCall, Generation, u64),
     now: GroupTime,
     planted: Planted,
 ) -> Result<JobReply, Stop> {
@@ -43,6 +43,14 @@ pub(crate) fn write(
                 && !(planted.has(Bug::JobKeyEndsWithJob) && first.lane.state() == JobState::Done)
             {
                 return Ok(JobReply::Sent(first.key.map(|it| it.fingerprint)));
+            }
+            // Up to store format 7 a canary's `[jobs]` did not count, and so its generation took no job.
+            if queue.head.settings.is_none()
+                && let Some(current) = catalog::current(rows, data.0)?
+                && let Some(release) = current.release.as_ref()
+                && current.generation == generation
+            {
+                queue.head.adopt(Some(release.of_jobs()));
             }
             send(rows, &mut queue, new, quota_bytes, planted)?;
             JobReply::Sent(None)

@@ -14,7 +14,7 @@ use torpor_model::call::job::{
     JobStatus,
 };
 use torpor_model::limits::JOB_PATH_BYTES_MAX;
-use torpor_model::{GenerationRecord, Release, ServiceId};
+use torpor_model::{GenerationRecord, Release, Revision, ServiceId};
 
 use super::{Prospect, index};
 use crate::data_account::Account;
@@ -235,9 +235,13 @@ impl Head {
             }
             release => release.map(Release::of_jobs),
         };
+        self.adopt(revision);
+        Ok(())
+    }
+
+    pub fn adopt(&mut self, revision: Option<&Revision>) {
         self.settings = revision.and_then(|it| it.jobs);
         self.retention = revision.map_or(self.retention, |it| it.limits.key_retention.0);
-        Ok(())
     }
 
     pub fn count(&self, lane: Lane) -> u64 {

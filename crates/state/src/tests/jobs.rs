@@ -1,7 +1,7 @@
 //! When a job runs again: a dead one once its owner has retried it, and one that is done after a restore.
 
 use torpor_model::WallInterval;
-use torpor_model::call::job::{AttemptResult, JobCall, JobId, JobOp, JobRequest, NewJob};
+use torpor_model::call::job::{AttemptResult, JobCall, JobId, JobKey, JobOp, JobRequest, NewJob};
 use torpor_model::key_value::{KeyValueCall, KeyValueOp};
 
 use super::*;
@@ -15,9 +15,13 @@ impl Group {
     }
 
     fn write_job(&mut self, op: JobOp, unix_ms: u64) {
+        self.write_job_as(Generation(1), op, unix_ms);
+    }
+
+    fn write_job_as(&mut self, generation: Generation, op: JobOp, unix_ms: u64) {
         let op = KeyValueOp::Job(JobCall { op, unix_ms });
         let call = KeyValueCall { store: String::new(), op };
-        let access = Access { service: service("s"), generation: Generation(1), call };
+        let access = Access { service: service("s"), generation, call };
         let found =
             self.run(Command::KeyValue(KeyValueCommand::new(access, self.token(), 1 << 24)));
         assert!(matches!(found, ShardResponse::KeyValue(_)), "{found:?}");
@@ -60,6 +64,52 @@ fn a_retry_waits_just_while_the_last_attempt_may_still_act() {
             assert_eq!(starts, [!may_still_act, false, may_still_act]);
         }
     }
+}
+
+#[test]
+fn a_canary_of_0_6_that_alone_has_jobs_runs_those_that_it_now_takes() {
+    let (mut group, stable) = (Group::default(), Revision::of(Digest::of(b"app")));
+    let canary = Revision { jobs: Some(Default::default()), ..stable.clone() };
+    group.upload("s", "app", 0);
+    for (revision, percent) in [(stable, 100), (canary, 50)] {
+        let change = Change::Deploy { revision, percent };
+        group.run(Command::Change0_6(command("s", change, group.index)));
+    }
+    // Only the first could be in a log of 0.6.0.
+    for (generation, starts) in [(1, false), (2, true)] {
+        let (id, request) =
+            (JobId([generation; 16]), JobRequest::of_tick(&service("s"), "", "/", 0));
+        let job = NewJob { id, request, delay_ms: 0, attempts: 1, backlog: 9, key: None };
+        group.write_job_as(Generation(generation.into()), JobOp::Send(job.into()), 9000);
+        assert_eq!(group.visit_jobs(None, 9000).is_some(), starts);
+    }
+}
+
+#[test]
+fn a_prune_of_a_deleted_service_keeps_its_ended_jobs_keys() {
+    let is_kept = |delete: fn(ChangeCommand) -> Command| {
+        let (mut group, mut revision) = (Group::default(), Revision::of(Digest::of(b"app")));
+        revision.jobs = Some(Default::default());
+        group.upload("s", "app", 0);
+        group.change(Change::Deploy { revision, percent: 100 }).unwrap();
+        let request = JobRequest::of_tick(&service("s"), "", "/", 0);
+        let retention = std::time::Duration::from_millis(DAY_MS);
+        let key = Some(JobKey { fingerprint: Digest::of(b"job").into(), retention });
+        let job = NewJob { id: JOB, request, delay_ms: 9000, attempts: 1, backlog: 1, key };
+        group.write_job(JobOp::Send(job.into()), 9000);
+        group.write_job(JobOp::Cancel(JOB), 9000);
+        let found = group.run(delete(command("s", Change::Delete, group.index)));
+        assert!(matches!(found, ShardResponse::Changed { .. }), "{found:?}");
+        let stored = |group: &Group| crate::key_value::stored_bytes(group, &service("s")).unwrap();
+        assert!(stored(&group) > 0);
+        let (token, author) = (group.token(), None);
+        let prune = PruneCommand { service: service("s"), keep: 1, token, author, unix_ms: 9000 };
+        assert_eq!(group.run(Command::Prune(prune)), ShardResponse::Stored { created: false });
+        stored(&group) > 0
+    };
+    assert!(is_kept(Command::Change));
+    let is_kept = is_kept(Command::Change0_6);
+    torpor_check::expect_failure("0.6.0 deleted it", || assert!(is_kept));
 }
 
 #[test]

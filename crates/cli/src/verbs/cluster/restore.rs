@@ -86,7 +86,7 @@ pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()
     restoring.is_on_nodes = backup.is_bucket() && !members.is_empty();
     restoring.is_drill = arguments.drill;
     let restoring = Arc::new(restoring);
-    let Contents { tally, fit, mut tokens } =
+    let Contents { tally, fit, mut tokens, half_filled } =
         if check { restoring.check(true)? } else { restoring.survey()? };
     match &key {
         Some(key) => judge_key(key, fit)?,
@@ -97,6 +97,12 @@ pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()
     let (number, started_unix_ms) = (restoring.number, restoring.manifest.started_unix_ms);
     let time = output::time(started_unix_ms);
     let holds = format!("{}, as of {time} (backup {number})", counts(tally));
+    for service in half_filled {
+        output::progress(format_args!(
+            "warning: {service} was being restored during backup {number}, which may have only a part \
+             of its data. It takes no call until `torpor tenant restore` fills it from another backup."
+        ));
+    }
     if check {
         let value = serde_json::json!({"number": number, "started_unix_ms": started_unix_ms, "read": tally, "tokens": tokens});
         return output::result(

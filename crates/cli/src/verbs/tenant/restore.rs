@@ -4,14 +4,15 @@
 
 mod service;
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::{bail, ensure};
-use torpor_model::tenant::{Quota, Quotas, TenantState, TenantStatus};
+use torpor_model::tenant::{Quota, QuotaChanges, Quotas, TenantState, TenantStatus};
 use torpor_model::{Code, Name};
 use torpor_server::backup::{Cluster, Restoring, SavedOutcomes, SavedShard, SavedTenant};
 
-use self::service::{Lacking, Restored};
+use self::service::{Filled, Lacking, Restored};
 use crate::client::{Client, tenant_path};
 use crate::exit::{self, Exit, Stop};
 use crate::output;
@@ -19,6 +20,8 @@ use crate::settings::Settings;
 use crate::verbs::cluster::backup::location;
 
 const RUN_AGAIN: &str = "Once that is put right, run the command again to restore the rest.";
+/// A new tenant's deploys a minute until it has its last quotas. It limits nothing, and tells a later run to set those.
+const UNFINISHED: u64 = (1 << 53) - 1;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -99,7 +102,9 @@ pub async fn run(arguments: Arguments, client: &Client, settings: &Settings) -> 
         Some(present) => present,
         None => create(client, target, &saved.quotas).await?,
     };
-    if !is_new && service.is_none() && quotas != saved.quotas {
+    let last_quotas = last_quotas(&quotas, &saved.quotas);
+    let sets_quotas = is_new || last_quotas.is_some();
+    if !sets_quotas && service.is_none() && quotas != saved.quotas {
         let saved = serde_json::to_string(&saved.quotas)?;
         output::progress(format_args!(
             "{target} keeps its present quotas. The backup has {saved}."
@@ -118,9 +123,9 @@ pub async fn run(arguments: Arguments, client: &Client, settings: &Settings) -> 
         outcomes,
     };
     let ended = restore.services(&saved).await;
-    let quotas_set = match is_new {
-        true => set_quotas(client, target, &saved.quotas, |it| !limits_calls_or_values(it)).await,
-        false => Ok(()),
+    let quotas_set = match last_quotas {
+        Some(changes) => client.put_tenant(target, &changes).await.map(drop),
+        None => Ok(()),
     };
     let mut restored = ended?;
     quotas_set?;
@@ -134,7 +139,7 @@ pub async fn run(arguments: Arguments, client: &Client, settings: &Settings) -> 
         "{}\n{target} has these from backup {number}, as of {time}. Tokens are not restored.",
         output::table(["SERVICE", "GENERATION", "VALUES", "JOBS"], rows)
     );
-    let value = serde_json::json!({"tenant": target, "number": number, "services": restored, "quotas_set": is_new});
+    let value = serde_json::json!({"tenant": target, "number": number, "services": restored, "quotas_set": sets_quotas});
     output::result(settings.json, &value, text)
 }
 
@@ -161,19 +166,22 @@ async fn create(client: &Client, tenant: &Name, quotas: &Quotas) -> anyhow::Resu
         bail!(taken(tenant));
     }
     exit::took_partial_effect(RUN_AGAIN);
-    set_quotas(client, tenant, quotas, limits_calls_or_values).await?;
+    let first = quotas.iter().map(|(&quota, &limit)| match limits_calls_or_values(quota) {
+        true => (quota, Some(limit)),
+        false => (Quota::DeploysPerMinute, Some(UNFINISHED)),
+    });
+    client.put_tenant(tenant, &first.collect()).await?;
     client.get(tenant_path(tenant)).await
 }
 
-async fn set_quotas(
-    client: &Client,
-    tenant: &Name,
-    quotas: &Quotas,
-    among: fn(Quota) -> bool,
-) -> anyhow::Result<()> {
-    let changes =
-        quotas.iter().filter(|it| among(*it.0)).map(|(quota, limit)| (*quota, Some(*limit)));
-    client.put_tenant(tenant, &changes.collect()).await.map(drop)
+/// Those that a restore still owes to a tenant which it has created. One that was set meanwhile stays.
+fn last_quotas(present: &Quotas, saved: &Quotas) -> Option<QuotaChanges> {
+    let rate = Quota::DeploysPerMinute;
+    let is_owed = |quota| !limits_calls_or_values(quota) && !present.contains_key(&quota);
+    let owed =
+        saved.iter().filter(|it| is_owed(*it.0)).map(|(quota, limit)| (*quota, Some(*limit)));
+    (present.get(&rate) == Some(&UNFINISHED))
+        .then(|| owed.chain([(rate, saved.get(&rate).copied())]).collect())
 }
 
 /// The others could refuse what the tenant had before they were set, so they come last.
@@ -222,26 +230,64 @@ fn check(
     Ok(())
 }
 
+fn is_unanswered(error: &anyhow::Error) -> bool {
+    let stop = error.downcast_ref::<Stop>();
+    stop.is_some_and(|it| it.code.is_none() && matches!(it.exit, Exit::Refused | Exit::Unknown))
+}
+
+/// Each comes after those that it calls, as far as no cycle forbids that.
+fn callees_first(mut rest: BTreeMap<Name, Filled<'_>>) -> Vec<(Name, Filled<'_>)> {
+    let (mut order, mut path) = (Vec::new(), Vec::new());
+    while let Some(last) = path.pop().or_else(|| rest.pop_first()) {
+        let callee = last.1.callees().find_map(|it| rest.remove_entry(it));
+        match callee {
+            Some(callee) => path.extend([last, callee]),
+            None => order.push(last),
+        }
+    }
+    order
+}
+
 impl Restore<'_> {
     /// One's failure does not stop the others, unless the cluster no longer answers.
+    ///
+    /// Those that call others serve last. Or their jobs would write into a callee whose data is yet to be erased.
     async fn services(&self, saved: &SavedTenant<'_>) -> anyhow::Result<Vec<Restored>> {
-        let (mut restored, mut failed) = (Vec::new(), Vec::new());
-        'shards: for shard in &saved.shards {
-            let mut data = shard.data(self.cluster)?;
-            for (place, service) in shard.services.iter().enumerate() {
-                let own = std::iter::from_fn(|| data.next(place).transpose());
-                match self.service((shard, service), own).await {
-                    Ok(done) => restored.push(done),
-                    Err(error) => {
-                        let stop = error.downcast_ref::<Stop>();
-                        let is_unanswered = stop.is_some_and(|it| {
-                            it.code.is_none() && matches!(it.exit, Exit::Refused | Exit::Unknown)
-                        });
-                        failed.push((&service.id.service, error));
-                        if is_unanswered {
-                            break 'shards;
+        let (mut restored, mut failed, mut callers) = (Vec::new(), Vec::new(), BTreeMap::new());
+        let mut goes_on_after = |name: Name, ended| match ended {
+            Ok(done) => {
+                restored.push(done);
+                true
+            }
+            Err(error) => {
+                let is_answered = !is_unanswered(&error);
+                failed.push((name, error));
+                is_answered
+            }
+        };
+        'all: {
+            for shard in &saved.shards {
+                let mut data = shard.data(self.cluster)?;
+                for (place, service) in shard.services.iter().enumerate() {
+                    let own = std::iter::from_fn(|| data.next(place).transpose());
+                    let name = service.id.service.clone();
+                    let ended = match self.fill((shard, service), own).await {
+                        Ok(Some(filled)) if filled.callees().next().is_some() => {
+                            callers.insert(name, filled);
+                            continue;
                         }
+                        Ok(Some(filled)) => self.serve(filled).await,
+                        Ok(None) => Ok(Restored::left_as_it_is(name.clone())),
+                        Err(error) => Err(error),
+                    };
+                    if !goes_on_after(name, ended) {
+                        break 'all;
                     }
+                }
+            }
+            for (name, filled) in callees_first(callers) {
+                if !goes_on_after(name, self.serve(filled).await) {
+                    break 'all;
                 }
             }
         }

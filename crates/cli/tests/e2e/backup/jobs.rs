@@ -21,6 +21,24 @@ fn a_backup_with_a_waiting_job_needs_the_key() {
     restore(&cluster, &[]).fails(2, "jobs are sealed");
 }
 
+#[test]
+fn a_job_whose_key_is_lost_ends_as_dead() {
+    let mut cluster = Cluster::start(1);
+    cluster.deploy("app", CAPABLE, "[jobs]\nattempts = 2\nbackoff = '10ms'");
+    cluster.cli(&["hold", "app"]).ok();
+    let sent = cluster.control(0, "S/app/jobs").post("{}").send().json(202);
+    cluster.cli(&["cluster", "backup", "saved"]).ok();
+    retire(&mut cluster);
+    restore(&cluster, &["--key-is-lost", "--nodes", "1"]).ok();
+    cluster.up(&[]);
+    cluster.cli(&["hold", "app", "--lift"]).ok();
+    let path = format!("S/app/jobs/{}", sent["id"].as_str().unwrap());
+    let job = wait_for("its end", || {
+        Some(cluster.control(0, &path).send().json(200)).filter(|it| it["state"] == "dead")
+    });
+    assert!(job["last"].to_string().contains("not the one that sealed the job"), "{job}");
+}
+
 /// The writes of its callees may lie in a shard that was read before it ran.
 #[test]
 fn a_job_that_may_call_others_and_ends_during_a_backup_runs_again_after_any_restore() {

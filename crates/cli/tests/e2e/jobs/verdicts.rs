@@ -124,6 +124,52 @@ fn a_key_runs_once_although_a_change_turns_its_request_into_a_job_or_back() {
 }
 
 #[test]
+fn a_request_that_can_only_be_a_call_or_only_a_job_has_a_key_of_its_own() {
+    let cluster = Cluster::start(1);
+    cluster.deploy("capable", CAPABLE, PUBLIC);
+    let call = |key| cluster.call(0, "capable", "/").key(key).post("echo");
+    call("call-first").send().text();
+    accepted(&as_job(call("call-first")));
+    let id = accepted(&as_job(call("job-first")));
+    assert!(!call("job-first").send().replayed());
+    assert_eq!(accepted(&as_job(call("job-first"))), id);
+
+    accepted(&as_job(call("delayed")).header("torpor-delay-ms", "0"));
+    cluster.deploy("capable", CAPABLE, "");
+    assert_eq!(as_job(call("delayed")).send().status, 200);
+}
+
+#[test]
+fn a_repeat_gets_its_first_answer_where_a_new_request_for_a_job_is_refused() {
+    let cluster = Cluster::start(1);
+    let ask = |key| as_job(cluster.call(0, "capable", "/")).key(key).post("echo");
+    let delayed = |key| ask(key).header("torpor-delay-ms", "0");
+    let large = |key| ask(key).post(format!("echo\n{}", "x".repeat(300_000)));
+    cluster.deploy("capable", CAPABLE, "");
+    large("large").send().text();
+    cluster.deploy("capable", CAPABLE, PUBLIC);
+    assert!(large("large").send().replayed());
+    large("new").send().problem(413, "body_too_large");
+
+    let both = || [ask("plain"), delayed("delayed")].map(|it| accepted(&it));
+    let ids = both();
+    let by_owner = cluster.control(0, "S/capable/jobs").key("owner").post("{}");
+    accepted(&by_owner);
+    for (jobs, status) in [(Some(PRIVATE), 403), (Some(""), 400), (None, 404)] {
+        match jobs {
+            Some(jobs) => _ = cluster.deploy("capable", CAPABLE, jobs),
+            None => _ = cluster.cli(&["delete", "capable"]).ok(),
+        }
+        assert_eq!(both(), ids);
+        assert!(large("large").send().replayed());
+        assert_eq!(delayed("new").send().status, status);
+    }
+    delayed("delayed").header("authorization", "stranger").send().problem(422, "key_reused");
+    let status = by_owner.send().status;
+    torpor_check::expect_failure("the control API refuses first", || assert_eq!(status, 202));
+}
+
+#[test]
 fn a_canary_that_alone_takes_jobs_gets_them_all() {
     let cluster = Cluster::start(1);
     cluster.deploy("capable", PROBE, "");

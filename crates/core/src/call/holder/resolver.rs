@@ -6,7 +6,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use torpor_model::call::{Reply, Side, bind, never_started};
+use torpor_model::call::job::asks_for_job;
+use torpor_model::call::{Call, Kind, Reply, Side, bind, never_started};
 use torpor_model::fingerprint::KeyedRequest;
 use torpor_model::overload::Overload;
 use torpor_model::stream::Streams;
@@ -297,10 +298,13 @@ fn pin(
     if let Some(Err(problem)) = route.as_ref().map(|it| caller_owner::check(&accepted.call, it)) {
         return accepted.reject(problem, io);
     }
-    let service = &accepted.call.service;
+    let (service, Call { kind, request, key, .. }) = (&accepted.call.service, &accepted.call);
+    let is_keyed_job =
+        key.is_some() && matches!(kind, Kind::Client | Kind::Service) && asks_for_job(request);
+    let of_jobs = route.as_ref().filter(|_| is_keyed_job).map(|it| it.generation);
     let Some(record) = route.as_ref().filter(|it| it.life.exists()) else {
         let problem = state::not_found(service);
-        return unrouted(accepted, problem, None, io);
+        return unrouted(accepted, problem, None, of_jobs, io);
     };
     if let Some(refusal) = record.life.refusal(service) {
         return accepted.reject(refusal, io);
@@ -308,9 +312,7 @@ fn pin(
     let release = record.release.as_ref().expect("a service that serves has one");
     let mut binding = match bind(&accepted.call, release, || io.draw()) {
         Ok(binding) => binding,
-        Err(problem) if accepted.call.has_key_for_either() => {
-            return unrouted(accepted, problem, None, io);
-        }
+        Err(problem) if is_keyed_job => return unrouted(accepted, problem, None, of_jobs, io),
         Err(problem) => return accepted.reject(problem, io),
     };
     if io.planted(Bug::AttemptOnAnySide) && accepted.call.kind.is_attempt() {
@@ -333,7 +335,7 @@ fn pin(
         let problem = Code::ServiceNotFound.because(format!("no route of {service} has this path"));
         let canary = !std::ptr::eq(&release.stable, revision);
         let side = revision.routes.first().map(|it| Side { canary, revision: it.component });
-        return unrouted(accepted, problem, side.map(|it| (record.generation, it)), io);
+        return unrouted(accepted, problem, side.map(|it| (record.generation, it)), of_jobs, io);
     };
     let (timeout, age) = (revision.limits.timeout.0, io.now - accepted.deadline.arrived);
     // Its claim would lose too much of that time. The way back brings its entry a new stamp.
@@ -381,6 +383,7 @@ fn pin(
     let begun = binding.is_submission.then(|| Submission::begin(&mut accepted.call, release, io));
     let submission = match begun.transpose() {
         Ok(submission) => submission.map(Box::new),
+        Err(problem) if is_keyed_job => return unrouted(accepted, problem, None, of_jobs, io),
         Err(problem) => return accepted.reject(problem, io),
     };
     let pinned = Box::new(PinnedCall {
@@ -418,13 +421,14 @@ fn unrouted(
     mut accepted: AcceptedCall,
     problem: Problem,
     chosen: Option<(Generation, Side)>,
+    of_jobs: Option<Generation>,
     io: &mut Io,
 ) {
     caller_owner::remove(&mut accepted.call.request);
     let (generation, side) = chosen.unzip();
     let refusal = Reply { generation, side, ..accepted.rejection(problem, io) };
     match accepted.call.key {
-        Some(_) => io.signal(Signal::Recall(Box::new(accepted), Box::new(refusal))),
+        Some(_) => io.signal(Signal::Recall(Box::new(accepted), Box::new(refusal), of_jobs)),
         None => accepted.reply(refusal, io),
     }
 }

@@ -24,7 +24,7 @@ use std::time::Duration;
 use torpor_model::call::{Call, LedgerStatus, Reply};
 use torpor_model::fingerprint::KeyedRequest;
 use torpor_model::overload::Overload;
-use torpor_model::{Code, Executed, Instant, Name, Outcome, OutcomeKind, Problem};
+use torpor_model::{Code, Executed, Generation, Instant, Name, Outcome, OutcomeKind, Problem};
 use torpor_state::map::{Hash, NodeId, RecoveryEpoch};
 use torpor_state::planted::Bug;
 use torpor_state::{
@@ -124,6 +124,8 @@ enum Stage {
     Watching,
     /// The call has no route, which is the answer once the ledger says that the key has no record.
     Recalling(Box<Reply>),
+    /// The same for a job's row, which comes first. With whether the ledger is to be asked next.
+    RecallingJob(Box<Reply>, bool),
     /// It could be [`either`] a call or a job.
     AskingOtherPlace(Box<PinnedCall>),
 }
@@ -196,12 +198,31 @@ impl Keyed {
         })
     }
 
-    pub fn recall(&mut self, mut accepted: AcceptedCall, refusal: Box<Reply>, io: &mut Io) {
+    /// `of_jobs` is its service's present generation, if the call asks for a job.
+    pub fn recall(
+        &mut self,
+        mut accepted: AcceptedCall,
+        refusal: Box<Reply>,
+        of_jobs: Option<Generation>,
+        io: &mut Io,
+    ) {
+        let may_be_call = accepted.call.has_key_for_either();
         // They were no part of its first attempt's fingerprint, as that was pinned.
         InheritedClaim::take(&mut accepted.call.request);
         let Some(mut call) = self.open(&mut accepted, io) else { return };
+        let Some(generation) = of_jobs else { return self.recall_outcome(call, refusal, io) };
+        call.stage = Stage::RecallingJob(refusal, may_be_call);
+        call.look_for_job(generation, io);
+        self.await_recall(call, io);
+    }
+
+    fn recall_outcome(&mut self, mut call: KeyedCall, refusal: Box<Reply>, io: &mut Io) {
         call.stage = Stage::Recalling(refusal);
         call.look(io);
+        self.await_recall(call, io);
+    }
+
+    fn await_recall(&mut self, call: KeyedCall, io: &Io) {
         self.calls.insert(call.id, call.deadline.refuse_by().min(io.now + RECALL_WAIT), call);
     }
 
@@ -312,6 +333,9 @@ impl Keyed {
         match (found, std::mem::replace(&mut call.stage, Stage::Watching)) {
             (found, Stage::AskingOtherPlace(pinned)) if !call.is_recorded_in(&found) => {
                 call.hear_other_place(pinned, found, io)
+            }
+            (found, Stage::RecallingJob(refusal, may_be_call)) => {
+                self.hear_of_job(call, (refusal, may_be_call), found, io)
             }
             // Its own record expired, and another request has the key now. This one did run.
             (
@@ -436,7 +460,10 @@ impl Keyed {
             }
             Stage::Looking(..) | Stage::Tentative(_) | Stage::Running | Stage::Recording { .. } => {
             }
-            Stage::Watching | Stage::Recalling(_) | Stage::AskingOtherPlace(_) => {
+            Stage::Watching
+            | Stage::Recalling(_)
+            | Stage::RecallingJob(..)
+            | Stage::AskingOtherPlace(_) => {
                 return call.cancel_rpc(io);
             }
         }
@@ -501,7 +528,9 @@ impl Keyed {
                 }
                 Stage::Watching => call.give_up(in_progress(), io),
                 Stage::Claiming(_) => self.withdraw(call, never_started(), io),
-                Stage::Recalling(_) | Stage::AskingOtherPlace(_) => call.give_up(unavailable(), io),
+                Stage::Recalling(_) | Stage::RecallingJob(..) | Stage::AskingOtherPlace(_) => {
+                    call.give_up(unavailable(), io)
+                }
                 Stage::Running => unreachable!("the cells time a running call"),
             }
             self.discard_if_over(id, was_tentative, io);

@@ -91,9 +91,10 @@ impl Sending {
             let detail = format!("the job's body has {bytes} bytes, over the limit of {limit}");
             return Err(Code::BodyTooLarge.because(detail));
         }
-        request.headers.retain(|name| name != header::DELAY_MS && name != header::DEPTH);
+        request.headers.retain(|name| name != header::DEPTH);
         let keyed = call.key.clone();
         let keyed = keyed.map(|key| KeyedRequest::new(service.clone(), key, &mut request, domain));
+        request.headers.retain(|name| name != header::DELAY_MS);
         let id = call.key.as_ref().map_or(random, |key| JobId::of_key(service, key));
         let key = keyed.as_ref().map(|it| JobKey {
             fingerprint: it.fingerprint(revision.credential_headers.as_deref(), secret),

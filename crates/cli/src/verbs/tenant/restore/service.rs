@@ -23,26 +23,48 @@ pub struct Restored {
     pub jobs: u64,
 }
 
+/// A service that has its data, and takes no call yet.
+pub struct Filled<'a> {
+    source: (&'a SavedShard<'a>, &'a SavedService),
+    id: ServiceId,
+    begun: Generation,
+    release: Release,
+    restored: Restored,
+}
+
+impl Restored {
+    pub fn left_as_it_is(service: Name) -> Restored {
+        Restored { service, generation: None, values: 0, jobs: 0 }
+    }
+}
+
+impl Filled<'_> {
+    pub fn callees(&self) -> impl Iterator<Item = &Name> {
+        self.release.revisions().flat_map(|it| &it.capabilities.allowed_services)
+    }
+}
+
 impl Restore<'_> {
-    pub async fn service(
+    /// None if it exists, and is left as it is.
+    pub async fn fill<'a>(
         &self,
-        (shard, saved): (&SavedShard<'_>, &SavedService),
+        (shard, saved): (&'a SavedShard<'a>, &'a SavedService),
         data: impl Iterator<Item = anyhow::Result<Fill>>,
-    ) -> anyhow::Result<Restored> {
+    ) -> anyhow::Result<Option<Filled<'a>>> {
         let Restore { arguments, backup, client, .. } = *self;
         let service = saved.id.service.clone();
         let id = &ServiceId { tenant: self.target.clone(), service: service.clone() };
-        let mut restored = Restored { service, generation: None, values: 0, jobs: 0 };
+        let mut restored = Restored::left_as_it_is(service);
         // It saves the uploads. The shard decides again.
         if !arguments.replace && client.live(id, None).await?.is_some() {
             if arguments.service.is_some() {
                 let advice = "--replace erases its data and history, and --as NAME leaves it alone";
                 bail!(Exit::Conflict.because(format_args!("{id} exists: {advice}")));
             }
-            return Ok(restored);
+            return Ok(None);
         }
-        let release = &self.release(saved, id)?;
-        self.upload(id, shard, release).await?;
+        let release = self.release(saved, id)?;
+        self.upload(id, shard, &release).await?;
         let (former_secrets, former_values) = backup.former_secrets(saved, id, self.cluster)?;
         let begin = BeginBody {
             ownership: self.ownership,
@@ -72,8 +94,13 @@ impl Restore<'_> {
                 Fill::Outcomes(_) | Fill::Domain(_) => {}
             }
         }
-        let generation = self.finish((shard, saved), (id, begun), release).await?;
-        if client.get::<GenerationRecord>(service_path(id)).await?.cause == Cause::Hold {
+        Ok(Some(Filled { source: (shard, saved), id: id.clone(), begun, release, restored }))
+    }
+
+    pub async fn serve(&self, filled: Filled<'_>) -> anyhow::Result<Restored> {
+        let Filled { source, id, begun, release, restored } = filled;
+        let generation = self.finish(source, (&id, begun), &release).await?;
+        if self.client.get::<GenerationRecord>(service_path(&id)).await?.cause == Cause::Hold {
             output::progress(format_args!("{id} is on hold."));
         }
         output::progress(format_args!("  {id} is at generation {generation}"));

@@ -12,7 +12,11 @@ struct Paused {
 
 impl Paused {
     /// It returns once the first request that `is_meant` has come, given its first line.
-    fn at(cluster: &Cluster, flags: &[&str], is_meant: fn(&str) -> bool) -> Paused {
+    fn at(
+        cluster: &Cluster,
+        flags: &[&str],
+        mut is_meant: impl FnMut(&str) -> bool + Send + 'static,
+    ) -> Paused {
         let ((stopped, has_stopped), (go_on, may_go_on)) =
             (mpsc::sync_channel(1), mpsc::sync_channel(1));
         let mut pause: Option<(SyncSender<()>, Receiver<()>)> = Some((stopped, may_go_on));
@@ -28,6 +32,10 @@ impl Paused {
         });
         wait_for("the request", || has_stopped.try_recv().ok());
         Paused { command, go_on }
+    }
+
+    fn kill(mut self) {
+        assert!(!self.command.stop(Signal::KILL).success());
     }
 
     fn finish(mut self) -> Option<i32> {
@@ -75,6 +83,41 @@ fn a_service_takes_no_change_and_no_write_while_it_is_filled_and_no_backup_has_i
         .cli(&["tenant", "restore", "meanwhile", "default", "--replace"])
         .fails(1, "choose an earlier one with --number");
     assert_eq!(guest(&cluster, 0, "app", "kv default get orders"), "501");
+
+    // The history of the later one still has the restore's first step.
+    cluster.cli(&["cluster", "backup", "later"]).ok();
+    for (backup, is_named) in [("meanwhile", true), ("later", false)] {
+        for flag in ["--check".to_owned(), format!("--data=from-{backup}")] {
+            let ran = cluster.cli(&["cluster", "restore", backup, &flag]);
+            assert_eq!(ran.stderr.contains("default/app was being restored"), is_named, "{ran:?}");
+            ran.ok();
+        }
+    }
+}
+
+#[test]
+fn the_next_run_sets_the_quotas_that_a_killed_restore_owed_to_its_new_tenant() {
+    let cluster = Cluster::start(1);
+    cluster.deploy_hello("hi");
+    cluster.cli(&["tenant", "quota", "--services", "3", "--max-timeout", "5m"]).ok();
+    cluster.cli(&["cluster", "backup", "saved"]).ok();
+    let quotas =
+        |tenant| cluster.cli(&["tenant", "show", tenant, "--json"]).json()["quotas"].take();
+
+    Paused::at(&cluster, &["--as", "late"], |it| it.contains("/restore ")).kill();
+    cluster.cli(&["tenant", "quota", "--services", "4", "--tenant", "late"]).ok();
+    assert_eq!(restore(&cluster, &["--as", "late"]).json()["quotas_set"], true);
+    assert_eq!(quotas("late"), json!({"services": 4, "max_timeout_ms": 300_000}));
+    assert_eq!(restore(&cluster, &["--as", "late"]).json()["quotas_set"], false);
+
+    let mut is_made = false;
+    let follows_its_making = move |line: &str| {
+        line.starts_with("PUT /v1/tenants/early ") && std::mem::replace(&mut is_made, true)
+    };
+    Paused::at(&cluster, &["--as", "early"], follows_its_making).kill();
+    restore(&cluster, &["--as", "early"]).ok();
+    let [saved, restored] = ["default", "early"].map(quotas);
+    torpor_check::expect_failure("nothing shows who made it", || assert_eq!(restored, saved));
 }
 
 #[test]

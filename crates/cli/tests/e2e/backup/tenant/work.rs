@@ -65,6 +65,88 @@ fn a_deleted_tenants_keys_come_back_with_their_writes() {
 }
 
 #[test]
+fn an_owners_write_is_not_replayed_once_a_restore_may_have_taken_it_back() {
+    let cluster = Cluster::start(1);
+    cluster.deploy("app", CAPABLE, STORES);
+    cluster.cli(&["cluster", "backup", "saved"]).ok();
+    let batch = json!({"writes": [{"op": "increment", "key": "n"}]}).to_string();
+    for key in ["first", "second"] {
+        let write = cluster.control(0, "S/app/stores/default/batch").key(key).post(batch.clone());
+        assert_eq!(write.send().json(200), write.send().json(200));
+        assert_eq!(guest(&cluster, 0, "app", "kv default get n"), "1");
+        restore(&cluster, &["--replace"]).ok();
+        write.send().problem(502, "lease_lost");
+    }
+}
+
+#[test]
+fn a_key_that_one_restore_has_lost_stays_lost_after_the_next() {
+    let cluster = Cluster::start(1);
+    cluster.deploy("app", CAPABLE, STORES);
+    cluster.cli(&["cluster", "backup", "saved"]).ok();
+    keyed(&cluster, "app", "k", COUNT).text();
+    restore(&cluster, &["--replace"]).ok();
+    cluster.cli(&["cluster", "backup", "saved"]).ok();
+    cluster.cli(&["tenant", "delete", "default"]).ok();
+    restore(&cluster, &[]).ok();
+    keyed(&cluster, "app", "k", COUNT).problem(502, "lease_lost");
+}
+
+#[test]
+fn a_key_with_credentials_replays_in_another_cluster() {
+    let mut cluster = Cluster::start(1);
+    cluster.deploy_hello("hi");
+    let call = |cluster: &Cluster| {
+        cluster.call(0, "hello", "/").key("k").header("authorization", "ann").send()
+    };
+    call(&cluster).text();
+    cluster.cli(&["cluster", "backup", "saved"]).ok();
+    in_another_cluster(&mut cluster);
+    restore(&cluster, &["--key", "old"]).ok();
+    let status = call(&cluster).status;
+    torpor_check::expect_failure("their hash takes the old key", || assert_eq!(status, 200));
+}
+
+/// Each service may call the next. Its due jobs start as soon as it serves.
+#[test]
+fn no_service_serves_again_before_its_callees_do() {
+    let cluster = Cluster::start(1);
+    let chain = ["b", "e", "a", "d", "c"];
+    for pair in chain.windows(2) {
+        cluster.deploy(
+            pair[0],
+            HELLO,
+            &format!("capabilities.allowed_services = {:?}", &pair[1..]),
+        );
+    }
+    cluster.deploy("c", HELLO, "");
+    cluster.cli(&["cluster", "backup", "saved"]).ok();
+    let ran = restore(&cluster, &["--replace"]);
+    let served = ran.stderr.lines().filter(|it| it.contains("is at generation"));
+    let served = served.filter_map(|it| it.trim().strip_prefix("default/")?.split(' ').next());
+    assert!(served.eq(chain.into_iter().rev()), "{ran:?}");
+    ran.ok();
+}
+
+#[test]
+fn a_restored_key_is_lost_once_its_callee_goes_back_further() {
+    let cluster = Cluster::start(1);
+    cluster.deploy("app", CAPABLE, STORES);
+    cluster.deploy("front", CAPABLE, "capabilities.allowed_services = ['app']");
+    let through = format!("fetch http://app.torpor.internal/\n{COUNT}");
+    let call = || keyed(&cluster, "front", "k", &through);
+    cluster.cli(&["cluster", "backup", "saved"]).ok();
+    call().text();
+    cluster.cli(&["cluster", "backup", "saved"]).ok();
+    cluster.cli(&["tenant", "delete", "default"]).ok();
+    restore(&cluster, &[]).ok();
+    assert!(call().replayed());
+    restore(&cluster, &["--as", "default", "--service", "app", "--replace", "--number", "1"]).ok();
+    let status = call().status;
+    torpor_check::expect_failure("it names no callee", || assert_eq!(status, 502));
+}
+
+#[test]
 fn jobs_come_back_with_their_keys_also_in_another_cluster_and_a_copy_runs_none() {
     let mut cluster = Cluster::start(1);
     let ticks = "schedules = [{cron = '0 0 1 1 *', path = '/'}]\n";
@@ -151,6 +233,12 @@ fn a_service_that_cannot_start_without_its_secret_gets_its_data_and_stops_no_oth
     assert_eq!(cluster.cli(&["kv", "get", "app", "k"]).ok().trim(), "kept");
     crate::secrets::set_secret(&cluster, &["app", "KEY"], "new").ok();
     assert_eq!(cluster.call(0, "app", "/").send().text(), "new");
+
+    let again = ["--without-secrets", "--as", "default", "--service", "app", "--replace"];
+    restore(&cluster, &again).fails(5, "until you set its secrets");
+    cluster.cli(&["delete", "app"]).ok();
+    let code = cluster.cli(&["rollback", "app"]).code;
+    torpor_check::expect_failure("a rollback needs an image", || assert_eq!(code, Some(0)));
 }
 
 #[test]
