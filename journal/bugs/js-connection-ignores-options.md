@@ -16,3 +16,8 @@ Looking for more, we found that `fetch` ignored `dispatcher`, that `https.get` w
 **Cost.** A program that gave an option with no effect, such as `family: 4` to `node:https` or `ciphers`, now gets an error.
 
 **Test.** `bodies::node_connections::each_option_is_honoured_or_throws_by_its_name`.
+
+## Requests timed out while they waited for their agent
+
+**Found by** a tester of the fix above. Requests behind `maxSockets` timed out without being sent, since a request's stand-in for a socket had its timer from the start.
+The timer is now held while the request waits. The same test has a case of it.

@@ -23,3 +23,8 @@ Of the cases in which the engine silently differed from Node, four now give Node
 **Left.** Two corners of `eval`, and six rare formats of `Intl`, still differ in silence.
 
 **Tests.** `workers::bundles`, and the last cases of `guests/web-cases/cases/node.txt`.
+
+## pino no longer loaded
+
+**Found by** a tester of the fix above. pino's build for Node needs `util.getCallSites`, and writes to a file's descriptor, so a project that imported one of Node's modules failed to deploy.
+pino now keeps its build for browsers, as in 0.6.0. Another package that wants files as it loads still fails at the build. The test is in `workers::bundles`.

@@ -16,3 +16,17 @@ Refusing two bindings of one ID leaves the rename. A variable needs no new forma
 **Cost.** One more read in a deploy, and one of the 256 variables. A binding that is renamed in the very first deploy with this release is still taken for new.
 
 **Tests.** `workers::settings::a_namespace_keeps_its_data_whatever_its_bindings_are_named`, and the unit tests of `worker`.
+
+## The note forgot, and gave a store to two IDs
+
+**Found by** a tester of the fix above.
+
+**How it showed.** After a rollback to before a namespace, the next deploy gave its renamed binding an empty store. A binding that was pointed at another `id` read and erased the first one's data.
+
+**Cause.** The note was read only from the live generation, and had only that deploy's IDs. A new ID took its binding's name, whoever had that store.
+
+**Fix.** A Worker's deploy reads all kept generations, and notes every ID that any of them knew, even if it lists none itself. A new ID whose bindings' names are taken gets a numbered store, such as `DATA-2`, so it is empty as under wrangler.
+
+**Cost.** A Worker's deploy reads the history, and the note grows with each ID. It is still lost if all generations that have it are pruned, as after a rollback to before the first namespace.
+
+**Tests.** The same two, with further steps.

@@ -20,3 +20,13 @@ Such a Worker's messages are structured clones, in a form of our own, or in plai
 **Left.** The consumer cannot end a message whose attempt met a limit, as the count of attempts goes on after `torpor job retry`. So that gets the largest `max_retries` of the Worker's queues.
 
 **Tests.** `workers::queues`, and `each_limit_that_was_written_down_holds`.
+
+## A small `Buffer` took its whole pool along
+
+**Found by** a tester of the fix above. A message with a `Buffer` of two bytes held 8 KiB of the call's other `Buffer`s, a secret among them, and a job's body is not sealed.
+
+**Cause.** A structured clone copies the whole buffer of a view, and Node's small `Buffer`s share one. workerd's do not.
+
+**Fix.** `structuredClone` copies only the view's own bytes out of that pool. A message also keeps an error's `cause`, which it had dropped.
+
+**Test.** `workers::queues`.

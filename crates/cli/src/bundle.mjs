@@ -108,6 +108,12 @@ const plugin = {
       resolveDir.endsWith(`${sep}iconv-lite${sep}lib`) ? { path: resolve(resolveDir, `${path}.js`) } : undefined,
     );
 
+    // Its build for Node writes to a file's descriptor, and the other one to the console.
+    build.onResolve({ filter: /^pino$/ }, async (/** @type {any} */ { kind, resolveDir }) => {
+      const found = build.initialOptions.platform === "node" && (await build.resolve("pino/browser.js", { kind, resolveDir }));
+      return found && !found.errors.length ? { path: found.path } : undefined;
+    });
+
     build.onResolve({ filter: /\.wasm(\?module)?$/ }, (/** @type {any} */ { path }) => ({ path, namespace: "CompiledWasm" }));
     build.onLoad({ filter: /./, namespace: "CompiledWasm" }, (/** @type {any} */ { path }) => ({
       contents: `throw new Error(${JSON.stringify(`Torpor does not have WebAssembly in JavaScript, for ${path}`)}); export default null;`,

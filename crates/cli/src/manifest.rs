@@ -38,8 +38,8 @@ pub struct Manifest {
     pub streaming: Option<bool>,
     pub websockets: Option<bool>,
     pub jobs: Option<JobSettings>,
-    /// A Worker's. They get their stores at the deploy.
-    pub namespaces: Vec<Namespace>,
+    /// Only a Worker has this list. They get their stores at the deploy.
+    pub namespaces: Option<Vec<Namespace>>,
 }
 
 #[derive(Debug, PartialEq)]
@@ -198,7 +198,7 @@ impl Manifest {
             streaming,
             websockets,
             jobs,
-            namespaces: Vec::new(),
+            namespaces: None,
         })
     }
 }

@@ -8,7 +8,7 @@ use anyhow::{Context, ensure};
 use bytes::Bytes;
 use torpor_model::api::{Acknowledgment, Change, ChangeBody};
 use torpor_model::limits::{CHANGE_BYTES_MAX, COMPONENT_BYTES_MAX};
-use torpor_model::{Digest, Generation, Name, Release, Route, ServiceId, Size};
+use torpor_model::{Digest, Generation, Name, Route, ServiceId, Size};
 
 use crate::client::Client;
 use crate::exit::{Exit, Stop};
@@ -29,7 +29,7 @@ pub struct Package {
     pub sites: BTreeMap<usize, Site>,
     /// Also those files that the service has already.
     pub uploads_all: bool,
-    namespaces: Vec<Namespace>,
+    namespaces: Option<Vec<Namespace>>,
 }
 
 impl Package {
@@ -116,7 +116,7 @@ impl Package {
     /// The cluster checks the same, but only after the uploads.
     fn validate(&self) -> anyhow::Result<()> {
         let mut change = self.change.clone();
-        stores::assign(&self.namespaces, &[], &mut change)?;
+        stores::assign(self.namespaces.as_deref().unwrap_or_default(), &[], &mut change)?;
         Change::try_from(change)?;
         let (bytes, max) = (serde_json::to_vec(&self.change)?.len(), Size(CHANGE_BYTES_MAX as u64));
         ensure!(bytes <= CHANGE_BYTES_MAX, "the settings take {bytes} bytes, but may take {max}");
@@ -129,10 +129,8 @@ impl Package {
         service: &ServiceId,
         if_generation: Option<Generation>,
     ) -> anyhow::Result<Acknowledgment> {
-        if !self.namespaces.is_empty() {
-            let live = client.live(service, if_generation).await?.map(|it| it.1);
-            let revisions = Vec::from_iter(live.iter().flat_map(Release::revisions));
-            stores::assign(&self.namespaces, &revisions, &mut self.change)?;
+        if let Some(namespaces) = &self.namespaces {
+            stores::assign(namespaces, &stores::history(client, service).await?, &mut self.change)?;
         }
         for (digest, (path, code)) in &self.components {
             output::progress(format_args!("Uploading {path} ({} KiB)", code.len().div_ceil(1024)));

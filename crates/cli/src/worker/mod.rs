@@ -120,7 +120,7 @@ impl Worker {
             manifest.variables.entry(name.clone()).or_insert(text);
         }
         let Bindings { services, crons, .. } = self.bindings()?;
-        manifest.namespaces = stores::namespaces_of(&self.config.kv_namespaces);
+        manifest.namespaces = Some(stores::namespaces_of(&self.config.kv_namespaces));
         add_new(&mut manifest.capabilities.allowed_services, services.into_values());
         for cron in crons.keys() {
             manifest.schedules.push(Schedule::new(cron.parse()?, SCHEDULED_PATH));

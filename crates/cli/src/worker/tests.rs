@@ -25,7 +25,7 @@ fn each_format_gives_the_same_and_a_manifest_goes_before_it() {
             json!(["my-app", {"A": "own", "B": "[2]"}])
         );
         assert_eq!(manifest.capabilities.key_value_stores, ["default"]);
-        assert_eq!(manifest.namespaces[0].bindings[0], "X");
+        assert_eq!(manifest.namespaces.as_ref().unwrap()[0].bindings[0], "X");
         assert_eq!(read(&[file]).unwrap().variables["A"], "1");
         let plain = read(&[file, ("torpor.toml", "name = 'b'\nsource = 'b.wasm'")]).unwrap();
         assert!(plain.variables.is_empty());
@@ -70,7 +70,7 @@ fn the_build_output_stands_for_a_configuration_that_is_a_program() {
         json!([made.name, made.variables, made.capabilities.allowed_services]),
         json!(["made", {"A": "1", "B": r#"{"someKey":2}"#}, ["other"]])
     );
-    assert_eq!(made.namespaces[0].bindings, ["D"]);
+    assert_eq!(made.namespaces.as_ref().unwrap()[0].bindings, ["D"]);
     assert_eq!((made.schedules.len(), made.jobs.unwrap().attempts), (1, 8));
     assert!(made.routes[1].1.path().ends_with("workers/default/assets"));
 

@@ -28,6 +28,8 @@ const EDITS = [
   // The node hides a secret only where it is whole, so a value that is too long to quote is left out.
   ["internal/errors", /\$\{StringPrototypeSlice\((value|inspected), 0, \d+\)\}\.\.\./g, "..."],
   ["internal/assert/assertion_error", /\$\{StringPrototypeSlice\((string|res|other), [^)]+\)\}\.\.\./g, "..."],
+  // It reads the header's bytes as UTF-8, for a head that is written as such. Ours has a character for each byte.
+  ["_http_outgoing", "isContentDispositionField(key) && self._contentLength", "false"],
   // QuickJS has it only with threads.
   ["internal/per_context/primordials", "'Atomics',", ""],
 ];

@@ -85,7 +85,8 @@ function shellOf(value: any, inner: (it: unknown) => any): object {
     return Object.assign([], { length: value.length });
   }
   if (ArrayBuffer.isView(value)) {
-    return copyOfView(value, inner(value.buffer));
+    // The rest of a pool is other `Buffer`s, and may hold secrets.
+    return UNTRANSFERABLE in value.buffer && value instanceof Uint8Array ? new Uint8Array(value) : copyOfView(value, inner(value.buffer));
   }
   if (value instanceof DOMException) {
     return new DOMException(value.message, value.name);

@@ -36,7 +36,7 @@ function nameOf(given: unknown, spare = 1): string {
   return name.toLowerCase();
 }
 
-function valueOf(given: unknown): string {
+function valueOf(given: unknown, isText = isUtf8): string {
   const text = `${given}`;
   let start = 0;
   let end = text.length;
@@ -47,7 +47,7 @@ function valueOf(given: unknown): string {
     end--;
   }
   const trimmed = text.slice(start, end);
-  const value = isUtf8 && BEYOND_ASCII.test(trimmed) ? Array.from(utf8(trimmed), (it) => String.fromCharCode(it)).join("") : trimmed;
+  const value = isText && BEYOND_ASCII.test(trimmed) ? Array.from(utf8(trimmed), (it) => String.fromCharCode(it)).join("") : trimmed;
   if (NO_VALUE.test(value)) {
     throw new TypeError("a header's value can hold no line break, no NUL and nothing beyond Latin-1");
   }
@@ -112,6 +112,11 @@ export class Headers extends Pairs<string> {
     }
     this[INNER] = list;
   }
+}
+
+/** For `node:http`, whose values have a character for each byte even in a Worker. */
+export function byteHeaders(pairs: Pair[]): Headers {
+  return Headers[INNER](pairs.map(([name, value]) => [nameOf(name), valueOf(value, false)]), false);
 }
 
 export function find(list: Pair[], name: string): string | null {

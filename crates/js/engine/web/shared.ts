@@ -9,7 +9,7 @@ export { CryptoKey } from "./crypto/key.js";
 export { bindings, isProxy } from "./environment.js";
 export { AbortController, AbortSignal, EventTarget } from "./events.js";
 export { exchange, fetch, FORMATS } from "./fetch.js";
-export { Headers, useUtf8Headers } from "./headers.js";
+export { byteHeaders, Headers, useUtf8Headers } from "./headers.js";
 export { open } from "./key-value.js";
 export { setLines } from "./lines.js";
 export { clearTimeout, close, fairly, nextTick, report, setImmediate, setInterval, setTimeout, whenReady } from "./loop.js";

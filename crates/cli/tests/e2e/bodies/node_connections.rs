@@ -96,6 +96,13 @@ fn each_option_is_honoured_or_throws_by_its_name() {
                 .then(([it]) => once(it.resume(), 'end')).then(() => ends.push(path)))); return ends }",
             json!(["late/200", "a"]),
         ),
+        (
+            "{ const agent = new http.Agent({ maxSockets: 1 }), events = [];
+            http.get(`${url}/late/200`, { agent }, (it) => events.push(it.resume().statusCode));
+            const waiting = http.get(`${url}/silent`, { agent, timeout: 1 });
+            await once(waiting, 'timeout'); waiting.on('error', no).destroy(); return [...events, 'timeout'] }",
+            json!([200, "timeout"]),
+        ),
         ("(await fetch(url, { dispatcher: {} })).status", lacks("dispatcher", "fetch")),
         (
             "void connect(`${host}:${port}`, { secureTransport: true })",

@@ -1,9 +1,13 @@
 //! A bundle gives each import what wrangler's would, and a Worker's answer is encoded as it says.
 
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpListener;
+use std::thread;
+
 use serde_json::json;
 
 use super::write;
-use crate::harness::Cluster;
+use crate::harness::{Cluster, OPEN_LOOPBACK};
 
 const SOURCE: &str = r#"
 import { existsSync } from "fs";
@@ -95,13 +99,56 @@ fn a_service_that_looks_like_node_gets_its_packages_builds_for_node() {
         ("node_modules/a/package.json", package),
         ("node_modules/a/node.js", "module.exports = 'node'"),
         ("node_modules/a/browser.js", "module.exports = 'browser'"),
+        ("node_modules/pino/package.json", package),
+        ("node_modules/pino/node.js", "throw new Error('it needs files')"),
+        ("node_modules/pino/browser.js", "module.exports = ''"),
         ("torpor.toml", "name = 'app'\nsource = 'app.wasm'\nbuild.main = 'app.js'"),
     ];
     for (first, expected) in [("", "browser"), ("import 'node:buffer';", "node")] {
-        let source =
-            format!("{first} import a from 'a'; export default {{ fetch: () => new Response(a) }}");
+        let source = format!(
+            "{first} import a from 'a'; import b from 'pino';
+            export default {{ fetch: () => new Response(a + b) }}"
+        );
         write(&cluster, json!({}), &[&files[..], &[("app.js", &source)]].concat());
         cluster.change(&["deploy", "--build"]);
         assert_eq!(cluster.call(0, "app", "/").send().text(), expected);
     }
+}
+
+/// It sends the bytes of a name to its upstream and to its client.
+const PROXY: &str = r#"
+import http from "node:http";
+import { httpServerHandler } from "cloudflare:node";
+http.createServer((_, response) => {
+    const name = Buffer.from("Zoë 李").toString("latin1");
+    http.get(`${process.env.ORIGIN}/`, { headers: { "x-name": name } }, (answer) => answer.toArray().then((body) => {
+        response.setHeader("x-name", name).setHeader("content-disposition", name).end(Buffer.concat(body));
+    }));
+}).listen(3000);
+export default httpServerHandler({ port: 3000 });"#;
+
+#[test]
+#[ignore = "needs Node and its registry"]
+fn the_headers_of_node_http_are_bytes_even_in_a_worker() {
+    let cluster = Cluster::start_with(1, &OPEN_LOOPBACK);
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let origin = format!("http://{}", listener.local_addr().unwrap());
+    let upstream = thread::spawn(move || {
+        let (mut stream, _) = listener.accept().unwrap();
+        let lines = BufReader::new(&stream).lines().map(Result::unwrap);
+        let head = Vec::from_iter(lines.take_while(|it| !it.is_empty()));
+        stream.write_all(b"HTTP/1.1 200 OK\r\ncontent-length: 1\r\n\r\na").unwrap();
+        head
+    });
+    let grant = format!("capabilities.allowed_outbound_hosts = ['{origin}']");
+    let config = json!({"compatibility_flags": ["nodejs_compat"], "vars": {"ORIGIN": origin}});
+    write(&cluster, config, &[("app.js", PROXY), ("torpor.toml", &grant)]);
+    cluster.change(&["deploy", "--build"]);
+    let answer = cluster.call(0, "app", "/").send();
+    assert_eq!(answer.text(), "a");
+    for name in ["x-name", "content-disposition"] {
+        assert_eq!(String::from_utf8_lossy(answer.headers[name].as_bytes()), "Zoë 李", "{name}");
+    }
+    let head = upstream.join().unwrap();
+    assert!(head.contains(&"x-name: Zoë 李".into()), "{head:?}");
 }

@@ -8,6 +8,7 @@ use crate::harness::{Cluster, wait_for};
 /// Its handlers are fields, and `queue` does all its work in `waitUntil`, as Nitro's does.
 const SOURCE: &str = r#"
 import { WorkerEntrypoint } from "cloudflare:workers";
+import { Buffer } from "node:buffer";
 import { isDeepStrictEqual } from "node:util";
 
 const rich = () => {
@@ -18,9 +19,11 @@ const rich = () => {
 export default class extends WorkerEntrypoint {
     fetch = async () => Response.json([
         await this.env.ONCE.send("throw"), await this.env.TWICE.send("throw"), await this.env.TWICE.send("retry"), await this.env.ONCE.send(rich()),
+        await this.env.ONCE.send({ pooled: Buffer.from("hi") }), await this.env.ONCE.send(new Error("outer", { cause: 7 })),
     ]);
     queue = ({ messages: [message] }) => this.ctx.waitUntil(scheduler.wait(10).then(() => {
         if (message.body === "retry") return message.retry({ delaySeconds: 0 });
+        if (message.body.pooled?.buffer.byteLength === 2 || message.body.cause === 7) return;
         if (!isDeepStrictEqual(message.body, rich())) throw new Error("as asked");
     }));
 }"#;
@@ -47,5 +50,8 @@ fn work_in_wait_until_counts_and_each_queue_has_its_own_retries() {
     };
     let ids = cluster.call(0, "app", "/").send().json(200);
     let ends = ids.as_array().unwrap().iter().map(|id| wait_for("the job's end", || ended(id)));
-    assert_eq!(Value::from_iter(ends), json!([["dead", 1], ["dead", 2], ["dead", 2], ["done", 1]]));
+    assert_eq!(
+        Value::from_iter(ends),
+        json!([["dead", 1], ["dead", 2], ["dead", 2], ["done", 1], ["done", 1], ["done", 1]])
+    );
 }

@@ -21,11 +21,16 @@ fn a_namespace_keeps_its_data_whatever_its_bindings_are_named() {
         cluster.change(&["deploy", "--build"]);
         cluster.call(0, "app", "/")
     };
+    deploy(&[]);
     assert_eq!(deploy(&[("USERS", "1")]).post("").send().json(200), json!(["USERS 40"]));
     let added = deploy(&[("ACCOUNTS", "1"), ("USERS", "1")]).send().json(200);
     assert_eq!(added, json!(["ACCOUNTS 40", "USERS 40"]));
     let renamed = deploy(&[("OTHER", "2"), ("PEOPLE", "1")]).send().json(200);
     assert_eq!(renamed, json!(["OTHER 0", "PEOPLE 40"]));
+    cluster.change(&["rollback", "app", "--to", "1"]);
+    let again = deploy(&[("PEOPLE", "1")]).send().json(200);
+    let repointed = deploy(&[("USERS", "3")]).send().json(200);
+    assert_eq!([again, repointed], [json!(["PEOPLE 40"]), json!(["USERS 0"])]);
 }
 
 #[test]

@@ -44,7 +44,7 @@ function write(message: unknown): string {
       case "RegExp":
         return [kind, value.source, value.flags];
       case "Error":
-        return [kind, value.name, value.message, value.stack];
+        return [kind, value.name, value.message, value.stack, ...("cause" in value ? [place(value.cause)] : [])];
     }
     return BOXES.includes(kind) ? [kind, place(value.valueOf())] : engine.stub(`a ${kind} in a message`)();
   };
@@ -60,6 +60,9 @@ function read(text: string): unknown {
     }
     const [kind, first, ...rest] = nodes[at];
     const value = values.set(at, made(kind, first, rest)).get(at);
+    if (kind === "Error" && rest.length > 2) {
+      Object.defineProperty(value, "cause", { value: valueAt(rest[2]), writable: true, configurable: true });
+    }
     // A container is known before its members, which may hold it.
     for (const [key, member] of Array.isArray(first) ? first : []) {
       if (kind === "Map" || kind === "Set") {

@@ -4,7 +4,7 @@ const { IncomingMessage } = require("_http_incoming");
 const { OutgoingMessage } = require("_http_outgoing");
 const { checkHttp }: typeof import("./connection-options.js") = require("internal/connection-options");
 const { Agent, admit, checkAgent }: typeof import("./http-agent.js") = require("internal/http-agent");
-const { bodyPipe, fill, headersOf, withoutFraming } = require("internal/http-server");
+const { HOLD, bodyPipe, fill, headersOf, withoutFraming } = require("internal/http-server");
 const { isURL, urlToHttpOptions } = require("internal/url");
 
 class ClientRequest extends OutgoingMessage {
@@ -105,7 +105,10 @@ class ClientRequest extends OutgoingMessage {
   }
 
   #queue(server: InstanceType<typeof engine.URL>, body: unknown): void {
+    // In Node it has no socket while it waits, and so cannot time out.
+    this.socket[HOLD](true);
     const start = () => {
+      this.socket[HOLD](false);
       try {
         this.#send(server, body);
       } catch (error) {
@@ -116,7 +119,7 @@ class ClientRequest extends OutgoingMessage {
   }
 
   #send(server: InstanceType<typeof engine.URL>, body: unknown): void {
-    const headers = new engine.Headers(headersOf(this));
+    const headers = engine.byteHeaders(headersOf(this));
     // A grant is for a name, and another one here would reach another site on the same machine.
     if (engine.URL.parse(`${server.protocol}//${headers.get("host") ?? server.host}`)?.href !== server.href) {
       engine.stub("a Host header of node:http that names another server")();

@@ -13,6 +13,8 @@ const FIRST_FREE_PORT = 49152;
 const BODILESS = [204, 205, 304];
 /** Tells a socket that bytes have come. */
 const MOVED = Symbol("moved");
+/** Stops a socket's timeout, or starts it anew. */
+const HOLD = Symbol("hold");
 const servers = new Map<number, any>();
 
 /** Packages call it without `new`. */
@@ -62,17 +64,21 @@ function itself(this: unknown): unknown {
 /** What a message takes for its socket. Only the bytes of a body are written to it. It times out when no bytes move either way. */
 function socketFor(write: (chunk: Uint8Array, done: Callback) => void): any {
   const socket = new Duplex({ read: engine.ignore, write: (chunk: Uint8Array, _: string, done: Callback) => write(chunk, () => (moved(), done())) });
-  let timer = 0;
+  let [timer, isHeld] = [0, false];
   const moved = () => {
     engine.clearTimeout(timer);
-    timer = socket.timeout && engine.setTimeout(() => socket.emit("timeout"), socket.timeout);
+    timer = socket.timeout && !isHeld ? engine.setTimeout(() => socket.emit("timeout"), socket.timeout) : 0;
+  };
+  const hold = (is: boolean) => {
+    isHeld = is;
+    moved();
   };
   const setTimeout = (delay = 0, listener?: Callback) => {
     socket.timeout = delay;
     moved();
     return listener ? socket[delay ? "once" : "removeListener"]("timeout", listener) : socket;
   };
-  return Object.assign(socket.on("error", engine.ignore), { [MOVED]: moved, ref: itself, setKeepAlive: itself, setNoDelay: itself, setTimeout, unref: itself });
+  return Object.assign(socket.on("error", engine.ignore), { [HOLD]: hold, [MOVED]: moved, ref: itself, setKeepAlive: itself, setNoDelay: itself, setTimeout, unref: itself });
 }
 
 /** Gives it the headers and the body of a request or a response. */
@@ -179,7 +185,7 @@ function serve(port: number, request: Request): Promise<Response> {
     }
     const answer = (body: unknown) => {
       const { statusCode: status, statusMessage: statusText } = response;
-      resolve(new engine.Response(BODILESS.includes(status) || request.method === "HEAD" ? null : body, { status, statusText, headers: headersOf(response), encodeBody: "manual" }));
+      resolve(new engine.Response(BODILESS.includes(status) || request.method === "HEAD" ? null : body, { status, statusText, headers: engine.byteHeaders(headersOf(response)), encodeBody: "manual" }));
     };
     const socket = bodyPipe(() => response, answer, reject);
     const { protocol, pathname, search } = new engine.URL(request.url);
@@ -210,4 +216,4 @@ function serve(port: number, request: Request): Promise<Response> {
   });
 }
 
-export = { Server, bodyPipe, fill, headersOf, serve, withoutFraming };
+export = { HOLD, Server, bodyPipe, fill, headersOf, serve, withoutFraming };
