@@ -27,7 +27,7 @@ urllib3 makes a socket as it is imported, to see whether there is IPv6. Counted 
 | Run only its startup | Each call runs it again, on top. |
 | Run none, and ask nothing | A route could cache what it computes from a table that the lifespan fills. A route that fails without it would fail builds that pass today. |
 | Drop the warm-ups of any app with a lifespan | Only the framework knows whether the app has one. |
-| **Run none, after a rehearsal** | The same request runs first on memory that is thrown away, with the lifespan and the exit hooks. The warm-up is kept if those needed no network, and both gave the same status and body. |
+| **Run none, after a rehearsal** | The same request runs first on memory that is thrown away, with the lifespan and the exit hooks. The warm-up is kept if those needed no network, both gave the same status and body, and not both the startup and the request ran the project's functions. |
 
 The rehearsal also finds a request that leaves made-up data in a buffer, which a hook of `atexit` would write out in every call.
 

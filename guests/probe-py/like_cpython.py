@@ -8,6 +8,7 @@ import contextvars
 import io
 import json
 import os
+import random
 import select
 import shutil
 import socket
@@ -25,6 +26,7 @@ from typing import Any
 from urllib.parse import urlsplit
 from wsgiref.types import StartResponse, WSGIEnvironment
 
+import anyio
 import httpx
 import requests
 from asgiref.sync import async_to_sync, sync_to_async
@@ -175,6 +177,36 @@ def temporary_file_outlives_its_name() -> object:
 
 
 @among(SAME)
+def temporary_file_has_one_position() -> object:
+    def steps(mode: str, buffering: int) -> object:
+        draw, seen = random.Random(1).randrange, list[object]()
+        with tempfile.NamedTemporaryFile() as other:
+            with open(other.name, mode, buffering) as file:
+                actions: list[Case] = [
+                    lambda: file.write(b"%d;" % draw(1000)),
+                    lambda: file.read(draw(9)),
+                    lambda: file.seek(draw(20)),
+                    lambda: file.seek(0, os.SEEK_END),
+                    lambda: file.truncate(draw(30)),
+                    lambda: os.write(other.fileno(), b"!"),
+                    file.read,
+                    file.tell,
+                    file.flush,
+                ]
+                seen.extend(actions[draw(len(actions))]() for _ in range(100))
+            return seen, Path(other.name).read_bytes()
+
+    return [steps(mode, size) for mode in ["w+b", "a+b"] for size in [0, 8, 8192]]
+
+
+@among(SAME)
+def sqlite_sorts_more_than_its_cache_holds() -> object:
+    rows = "WITH t(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM t WHERE n < 300)"
+    query = f"{rows} SELECT n, zeroblob(10000) FROM t ORDER BY -n"
+    return sum(1 for _ in sqlite3.connect(":memory:").execute(query))
+
+
+@among(SAME)
 def sqlite_in_a_temporary_file() -> object:
     with tempfile.TemporaryDirectory() as folder:
         one, other = (sqlite3.connect(f"{folder}/db") for _ in range(2))
@@ -244,6 +276,19 @@ def refused_async_upload_stays_whole() -> object:
             return len((await client.post(origin, content=body)).content)
 
     return asyncio.run(post())
+
+
+@among(ONLINE)
+def refused_async_file_may_be_wound_back() -> object:
+    async def post(rewinds: bool) -> object:
+        file = anyio.wrap_file(io.BytesIO((b"a" * 999 + b"\n") * 300))
+        async with httpx.AsyncClient(headers={"content-length": "300000"}) as client:
+            with suppress(httpx.ConnectError):
+                await client.post(closed, content=file)
+            position = await file.seek(0) if rewinds else await file.tell()
+            return position + len((await client.post(origin, content=file)).content)
+
+    return asyncio.run(post(True)), asyncio.run(post(False))
 
 
 @among(ONLINE)

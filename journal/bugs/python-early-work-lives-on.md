@@ -16,3 +16,17 @@
 A node's warnings come back in the header `Torpor-Warning`, with secrets hidden. That is a new interface: a change's acknowledgment is stored and replayed, so it could not hold them.
 
 **Test.** `early_work_is_kept_only_if_no_call_could_tell`, and `first_visit` and `context_starts_empty` in `each_call_acts_as_a_forked_worker_of_cpython_does`.
+
+## A warm-up filled a cache before the lifespan had loaded its data
+
+**Found by** a tester of the fix above. A cached dependency of FastAPI ran for a warm-up's invalid request, and kept an empty blocklist for every call.
+
+**Cause.** A warm-up runs no lifespan, and was kept if it answered as its rehearsal did. A refusal is the same whatever the state.
+
+**Fix.** The rehearsal watches the project's own functions. If the startup runs one and the request does too, the warm-up is dropped with a warning that names both.
+
+**Cost.** Such an app's calls are cold, even where the warm-up was harmless.
+
+**Left.** Only the answers are compared if the startup is all a package's, or is written inside the ASGI callable itself, which we cannot tell from middleware.
+
+**Test.** `early_work_is_kept_only_if_no_call_could_tell`.

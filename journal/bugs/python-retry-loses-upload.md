@@ -16,3 +16,13 @@ Beyond 4 MiB, which only a service that does not stream can reach, the next requ
 **Cost.** An upload from a stream holds its first 4 MiB until it is answered.
 
 **Test.** The cases on uploads in `each_call_acts_as_a_forked_worker_of_cpython_does`.
+
+## An async file that the app wound back had its start twice
+
+**Found by** a tester of the fix above. Anything with `__aiter__` counted as a stream, so what the failed try had taken was sent before the rewound file.
+
+**Fix.** An async source with `seek` and `tell` is wound back as a plain file is, and nothing of it is kept.
+
+**Left.** A source with no `tell`, which the app resets by other means, still gets its start twice.
+
+**Test.** The case `refused_async_file_may_be_wound_back` of `like_cpython.py`.

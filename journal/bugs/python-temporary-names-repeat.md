@@ -13,3 +13,15 @@
 **Cost.** Each write asks the host for the time. A write to `/tmp` used to fail, and now lasts until the call ends.
 
 **Test.** The cases on temporary files in `each_call_acts_as_a_forked_worker_of_cpython_does`.
+
+## A file that was both read and written lost its place
+
+**Found by** a tester of the fix above. After a write in mode `a+`, a seek and a read gave nothing. In mode `w+`, a write after a read could land on earlier data.
+
+**Cause.** The C library keeps an offset, and a stream for reading and one for writing, each of which had a position of its own. Mixed use left them apart.
+
+**Fix.** A descriptor in `/tmp` has one position, which its streams share and `lseek` sets. The library's offset no longer counts.
+
+**Cost.** Each `lseek` makes an `fstat`, inside the guest.
+
+**Test.** The case `temporary_file_has_one_position` of `like_cpython.py`, which compares random steps with CPython's.

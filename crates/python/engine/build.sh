@@ -37,7 +37,7 @@ link_engine() {
     grep -E '^(torpor_|sqlite3_|__wrap_|shim[:-]|wasi:|cabi_realloc$)')
   local shared=("$sources"/cpython/lib{python3.14,wasi-emulated-*,c}.so)
   "$wasm_ld" -shared --experimental-pic -Bsymbolic --no-export-dynamic --unresolved-symbols=import-dynamic \
-    --wrap={free,realloc,getenv,unsetenv,socket,getaddrinfo,getsockname,getsockopt,recv,send} \
+    --wrap={free,realloc,getenv,unsetenv,socket,getaddrinfo,getsockname,getsockopt,recv,send,lseek,__wasilibc_tell} \
     "${exports[@]/#/--export=}" -o engine.so ./*.o "$work"/modules/*.o "$rust" \
     "$sqlite" "$work/libpq/libpq.a" "$work"/openssl/lib{ssl,crypto}.a "${shared[@]}"
   linker_cargo run -- engine.wasm engine.so "${shared[@]}"

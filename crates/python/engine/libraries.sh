@@ -52,7 +52,7 @@ build_libpq() {
 build_sqlite() {
   sed '/^SQLITE_API void sqlite3_randomness(.*{$/,/^}$/d' "$sources/sqlite/sqlite3/sqlite3.c" >sqlite3.c
   compile_all -O2 -w -DSQLITE_{ENABLE_{MATH_FUNCTIONS,PERCENTILE},OMIT_{RANDOMNESS,SHARED_CACHE}} \
-    -DSQLITE_EXTRA_INIT=engine_start_sqlite -DHAVE_LOCALTIME_R -Dlocaltime_r=__wrap_localtime_r <<<sqlite3.c
+    -DSQLITE_TEMP_STORE=3 -DSQLITE_EXTRA_INIT=engine_start_sqlite -DHAVE_LOCALTIME_R -Dlocaltime_r=__wrap_localtime_r <<<sqlite3.c
 }
 
 build_python_modules() {

@@ -115,6 +115,10 @@ def adapt(module: Any) -> None:
 
     async def handle_async_request(request: Any) -> Any:
         upload = upload_of(request, aiter)
+        async with upload.winding_back():
+            return await exchange(request, upload)
+
+    async def exchange(request: Any, upload: Upload) -> Any:
         with translating(request, upload):
             body, awaited = begin(request)
             with closing(awaited):

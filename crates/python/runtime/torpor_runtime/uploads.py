@@ -5,7 +5,8 @@ that there is no connection. So a file is wound back, and what was taken from a 
 """
 
 from collections.abc import AsyncIterator, Callable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import asynccontextmanager, contextmanager, suppress
+from inspect import isawaitable
 from typing import Any
 
 # More than the node takes before it connects, if the service streams.
@@ -29,6 +30,10 @@ def position_in(source: Any) -> int | None:
     return None
 
 
+async def settled(result: Any) -> Any:
+    return await result if isawaitable(result) else result
+
+
 class Upload:
     def __init__(self, source: Any, chunks: Callable[[], Any]) -> None:
         """The source is the app's own object. `chunks` gives an iterator over it, which is plain or async."""
@@ -40,6 +45,7 @@ class Upload:
         self.kept_bytes, self.rest = 0, None
         # Then the error is the source's own, and not the network's.
         self.has_failed = False
+        self.is_unsent = False
         if earlier := given_back.get(id(source)):
             if earlier.kept is None:
                 raise ValueError("a request that failed has used up this body's start")
@@ -79,8 +85,23 @@ class Upload:
             async for chunk in rest:
                 yield self.keep(chunk)
 
+    @asynccontextmanager
+    async def winding_back(self) -> AsyncIterator[None]:
+        """Around an async request. Nothing is kept of an async file, as the app may wind that back too."""
+        start, file = None, self.source
+        if self.is_stream and hasattr(file, "seek"):
+            with suppress(AttributeError, OSError):
+                if not hasattr(file, "seekable") or await settled(file.seekable()):
+                    start, self.is_stream = await settled(file.tell()), False
+        try:
+            yield
+        finally:
+            if self.is_unsent and start is not None:
+                await settled(file.seek(start))
+
     def end_with(self, error: OSError) -> None:
-        if str(error).startswith(UNSENT):
+        self.is_unsent = str(error).startswith(UNSENT)
+        if self.is_unsent:
             if self.is_stream:
                 given_back[id(self.source)] = self
             elif self.start is not None:

@@ -6,15 +6,24 @@ memory that is thrown away. It shows whether they would change the answer, or ac
 
 import atexit
 import hashlib
-from collections.abc import Sequence
+import sys
+import traceback
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 from contextvars import copy_context
+from types import CodeType
 from typing import Any
 
 from _torpor import Stream
 
 from . import host
 from .application import Application
+from .asgi import Lifespan
+from .folders import PROJECT
 from .messages import Request
+
+# One that Python has not reserved for debuggers, profilers and the like.
+MONITORING_TOOL = 4
 
 
 class Body:
@@ -66,9 +75,39 @@ def send(
     return status, undone
 
 
+@contextmanager
+def watching_project() -> Iterator[dict[str, str]]:
+    """Names the first of the project's own functions to run in the `startup`, and for the `request`."""
+    first: dict[str, str] = {}
+    monitoring, start = sys.monitoring, sys.monitoring.events.PY_START
+
+    def note(code: CodeType, _: int) -> object:
+        if not code.co_filename.startswith(f"{PROJECT}/"):
+            return monitoring.DISABLE
+        frames = (it for it, _ in traceback.walk_stack(sys._getframe(1)))
+        outer = next((it for it in frames if it.f_code is Lifespan.run.__code__), None)
+        # Middleware is made in the first call of any kind, and passes the lifespan on.
+        arguments = code.co_varnames[: code.co_argcount]
+        is_middleware = code.co_name == "__init__" or "scope" in arguments
+        if not outer:
+            first.setdefault("request", code.co_qualname)
+        elif not is_middleware and not outer.f_locals["self"].has_replied:
+            first.setdefault("startup", code.co_qualname)
+        return None
+
+    monitoring.use_tool_id(MONITORING_TOOL, "torpor")
+    monitoring.register_callback(MONITORING_TOOL, start, note)
+    monitoring.set_events(MONITORING_TOOL, start)
+    try:
+        yield first
+    finally:
+        monitoring.free_tool_id(MONITORING_TOOL)
+
+
 def rehearse(application: Application, request: dict[str, Any]) -> bool:
     try:
-        status, _ = send(application, request, has_lifespan=True)
+        with watching_project() as first:
+            status, _ = send(application, request, has_lifespan=True)
         atexit._run_exitfuncs()
     except Exception:
         if not host.refusals:
@@ -81,6 +120,11 @@ def rehearse(application: Application, request: dict[str, Any]) -> bool:
     if status != request["status"] and (request["status"] or status >= 400):
         raise SystemExit(
             f"It was answered with the status {status}. If that is right, add `status = {status}`."
+        )
+    if "startup" in first and "request" in first:
+        # Equal answers prove nothing: a cache may be filled on the way to a refusal.
+        return host.drop(
+            f"{first['request']} would run without the app's startup in {first['startup']}"
         )
     return True
 

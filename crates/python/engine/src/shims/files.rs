@@ -1,6 +1,6 @@
 //! `wasi:filesystem`, on the archives and on [`temporary`]. Only that can be written.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::mem::MaybeUninit;
 use std::rc::Rc;
@@ -26,6 +26,7 @@ const NOW: u32 = 1;
 const SECOND_NS: u64 = 1_000_000_000;
 
 type Result<T> = std::result::Result<T, ErrorCode>;
+type Position = Rc<Cell<u64>>;
 type Out<'a, T> = &'a mut MaybeUninit<Outcome<T, ErrorCode>>;
 
 #[derive(Clone)]
@@ -39,12 +40,14 @@ pub struct Descriptor {
     path: Vec<u8>,
     file: File,
     rights: u32,
+    /// Only a file of `/tmp` has one here, which its streams share. `c/files.c` seeks with it.
+    position: Option<Position>,
 }
 
 pub struct Stream {
     file: File,
-    /// None to append.
-    position: Option<u64>,
+    position: Position,
+    appends: bool,
     /// The last part that was read from an archive, with its number.
     part: Option<(usize, Vec<u8>)>,
 }
@@ -74,6 +77,8 @@ enum Listed {
 
 thread_local! {
     static LOGGED: RefCell<BTreeSet<u64>> = const { RefCell::new(BTreeSet::new()) };
+    /// That of the descriptor whose status was asked for last.
+    static ASKED: Cell<*mut u64> = const { Cell::new(std::ptr::null_mut()) };
 }
 
 impl File {
@@ -100,17 +105,19 @@ impl File {
 }
 
 impl Stream {
-    fn new(handle: u32, right: u32, position: Option<u64>) -> Result<Stream> {
+    /// With no offset, it appends.
+    fn new(handle: u32, right: u32, offset: Option<u64>) -> Result<Stream> {
+        let (position, appends) = (Rc::new(offset.unwrap_or(0).into()), offset.is_none());
         match descriptor(handle) {
             it if it.file.is_folder() => Err(ErrorCode::IsDirectory),
             it if it.rights & right == 0 => Err(ErrorCode::BadDescriptor),
-            it => Ok(Stream { file: it.file, position, part: None }),
+            it => Ok(Stream { file: it.file, position, appends, part: None }),
         }
     }
 
     /// Up to the end of a part. None is the file's end.
     pub fn read(&mut self, length: u64) -> Option<Vec<u8>> {
-        let (position, length) = (self.position?, length.min(PART_BYTES as u64));
+        let (position, length) = (self.position.get(), length.min(PART_BYTES as u64));
         let bytes = match &self.file {
             File::Temporary(node) if position < node.bytes() => node.read(position, length),
             File::Archived(entry) if entry.slot.kind == Kind::Random => {
@@ -126,16 +133,17 @@ impl Stream {
             }
             _ => return None,
         };
-        self.position = Some(position + bytes.len() as u64);
+        self.position.set(position + bytes.len() as u64);
         Some(bytes)
     }
 
     pub fn write(&mut self, bytes: &[u8]) -> Result<()> {
         let node = self.file.changeable()?;
         if !bytes.is_empty() {
-            node.write(self.position.unwrap_or(node.bytes()), bytes)?;
+            let position = if self.appends { node.bytes() } else { self.position.get() };
+            node.write(position, bytes)?;
+            self.position.set(position + bytes.len() as u64);
         }
-        self.position = self.position.map(|it| it + bytes.len() as u64);
         Ok(())
     }
 }
@@ -213,7 +221,9 @@ fn open(folder: u32, given: &[u8], how: u32, rights: u32) -> Result<u32> {
             Kind::File | Kind::Folder | Kind::Random => {}
         },
     }
-    Ok(keep(Opened::Descriptor(Descriptor { path, file, rights: rights & (READ | WRITE) })))
+    let position = matches!(&file, File::Temporary(it) if !it.is_folder).then(Position::default);
+    let rights = rights & (READ | WRITE);
+    Ok(keep(Opened::Descriptor(Descriptor { path, file, rights, position })))
 }
 
 fn type_of(is_folder: bool) -> DescriptorType {
@@ -276,8 +286,16 @@ fn give<T>(out: Out<T>, result: Result<T>) {
     out.write(result.into());
 }
 
-fn give_stream(out: Out<u32>, handle: u32, right: u32, position: Option<u64>) {
-    give(out, Stream::new(handle, right, position).map(Opened::Stream).map(keep));
+fn give_stream(out: Out<u32>, handle: u32, right: u32, offset: Option<u64>) {
+    let shared = descriptor(handle).position;
+    let share = |it: Stream| Stream { position: shared.unwrap_or(it.position), ..it };
+    give(out, Stream::new(handle, right, offset).map(share).map(Opened::Stream).map(keep));
+}
+
+/// It is null, or valid while its descriptor is open.
+#[unsafe(no_mangle)]
+extern "C" fn engine_take_position() -> *mut u64 {
+    ASKED.replace(std::ptr::null_mut())
 }
 
 #[repr(C)]
@@ -286,7 +304,7 @@ struct Pair<A, B>(A, B);
 shims! { "wasi:filesystem/preopens":
     "get-directories" => fn(out: &mut MaybeUninit<List<Pair<u32, List<u8>>>>) {
         let file = File::Archived(archives::find(b"").expect("the library has the root"));
-        let root = keep(Opened::Descriptor(Descriptor { path: Vec::new(), file, rights: READ }));
+        let root = keep(Opened::Descriptor(Descriptor { path: Vec::new(), file, rights: READ, position: None }));
         out.write(vec![Pair(root, b"/".to_vec().into())].into());
     }
 }
@@ -297,7 +315,11 @@ shims! { "wasi:filesystem/types":
     "[method]descriptor.open-at" => fn(folder: u32, _: u32, path: *const u8, length: usize, how: u32, rights: u32, out: Out<u32>) {
         give(out, open(folder, bytes(path, length), how, rights))
     }
-    "[method]descriptor.stat" => fn(handle: u32, out: Out<Status>) { give(out, Ok(status(descriptor(handle).file))) }
+    "[method]descriptor.stat" => fn(handle: u32, out: Out<Status>) {
+        let Descriptor { file, position, .. } = descriptor(handle);
+        ASKED.set(position.map_or(std::ptr::null_mut(), |it| it.as_ptr()));
+        give(out, Ok(status(file)))
+    }
     "[method]descriptor.stat-at" => fn(folder: u32, _: u32, path: *const u8, length: usize, out: Out<Status>) {
         give(out, look_up(folder, bytes(path, length)).map(status))
     }

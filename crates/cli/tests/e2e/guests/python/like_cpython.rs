@@ -59,3 +59,20 @@ fn each_call_acts_as_a_forked_worker_of_cpython_does() {
     cluster.cli(&["deploy", "--build", "app"]).ok();
     compare("after warm-ups");
 }
+
+#[test]
+#[ignore = "needs Python and its registry"]
+fn known_issue_a_worker_gets_an_rlock_that_its_caller_holds() {
+    let cluster = Cluster::start(1);
+    let source = "import concurrent.futures, threading
+def app(environ, start_response):
+    start_response('200 OK', [])
+    lock = threading.RLock()
+    with lock, concurrent.futures.ThreadPoolExecutor() as pool:
+        return [b'%r' % pool.submit(lock.acquire, False).result()]";
+    bare_project(&cluster, source, "");
+    cluster.cli(&["deploy", "--build", "app"]).ok();
+    let got = cluster.call(0, "app", "/").send().whole().to_owned();
+    assert!(got == "True" || got == "False", "{got}");
+    torpor_check::expect_failure("an `RLock` sees one owner", || assert_eq!(got, "False"));
+}

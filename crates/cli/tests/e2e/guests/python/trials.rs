@@ -23,6 +23,7 @@ fn early_work_is_kept_only_if_no_call_could_tell() {
     let cluster = Cluster::start(1);
     for check in [
         no_call_meets_a_warm_ups_timers_buffers_or_lifespan,
+        no_warm_up_fills_a_cache_before_the_apps_startup,
         a_call_runs_its_exit_hooks_and_logs_the_work_that_it_leaves_undone,
         djangos_views_load_once_and_with_the_network_if_they_need_it,
         top_level_code_that_hides_a_refusal_gets_a_warning,
@@ -51,6 +52,26 @@ fn no_call_meets_a_warm_ups_timers_buffers_or_lifespan(cluster: &Cluster) {
             "the warm-up GET /pool is dropped, as it answers otherwise",
         ],
     );
+}
+
+fn no_warm_up_fills_a_cache_before_the_apps_startup(cluster: &Cluster) {
+    let source = "import contextlib, functools
+from starlette import applications, responses, routing
+names = []
+blocked = functools.cache(lambda: ' '.join(names))
+@contextlib.asynccontextmanager
+async def load(_):
+    names.append('mallory')
+    yield
+def view(request):
+    return responses.Response(blocked() * (request.url.path == '/blocked'))
+app = applications.Starlette(lifespan=load, routes=[
+    routing.Route('/plain', responses.Response()), routing.Route('/{any}', view)])";
+    bare_project(cluster, source, &warm_ups(["plain", "quiet"]));
+    append(cluster, "requirements.txt", "starlette==0.48.0");
+    let deployed = cluster.cli(&["deploy", "--build", "app"]);
+    assert_eq!(cluster.call(0, "app", "/blocked").send().whole(), "mallory", "{deployed:?}");
+    assert_warns(deployed, &["the warm-up GET /quiet is dropped, as view would run without"]);
 }
 
 fn a_call_runs_its_exit_hooks_and_logs_the_work_that_it_leaves_undone(cluster: &Cluster) {
