@@ -87,8 +87,9 @@ fn a_service_takes_no_change_and_no_write_while_it_is_filled_and_no_backup_has_i
     // The history of the later one still has the restore's first step.
     cluster.cli(&["cluster", "backup", "later"]).ok();
     for (backup, is_named) in [("meanwhile", true), ("later", false)] {
-        for flag in ["--check".to_owned(), format!("--data=from-{backup}")] {
-            let ran = cluster.cli(&["cluster", "restore", backup, &flag]);
+        let data = format!("from-{backup}");
+        for flags in [&["--check"][..], &["--data", &data, "--port", "0", "--cores", "1"]] {
+            let ran = cluster.cli(&[&["cluster", "restore", backup], flags].concat());
             assert_eq!(ran.stderr.contains("default/app was being restored"), is_named, "{ran:?}");
             ran.ok();
         }
