@@ -17,3 +17,27 @@
 after that made the kernel discard the rest. And a stream of HTTP/1 that is given up is now reset, so that its cut does not look like an end.
 
 **Tests.** `cli/tests/e2e/sockets/closes.rs` has each case on real processes, and each of its tests fails on 0.6.0. `grip/src/connection/tests.rs` stalls, fails, refuses and hangs up at every step of 5,000 seeds.
+
+## Behind the balancer, it was still cut
+
+**Found by** a second tester. Through HAProxy, a client that read 300 kB slowly and sent one ping got half of it, and then a reset.
+
+**Cause.** The node hung up once its close frame was written, and judged delivery by its own socket. HAProxy takes all at once, and then hangs up too, with the rest in its kernel. The client's next byte discards that.
+
+**Fix.** The node hangs up after the client's close frame or hang-up, as RFC 6455 has it, or after a minute. It does not wait after a malformed frame, as it can read no further ones, nor in an upgrade.
+
+**Cost.** A client that never answers a close keeps its place for that minute.
+
+**What remains.** Behind a proxy the node sees no progress. So a client that writes can still lose what it has not read after that minute, after 5 s in a stop, or at once in an upgrade.
+
+**Test.** `a_node_hangs_up_only_after_its_clients_close_frame`.
+
+## One stalled client made a stop time out
+
+**Found by** the same tester, as a regression of the first fix. A stop took 35 s, and skipped its last report of usage and the return of its leases.
+
+**Cause.** The stop waited for every held connection, and each gave its client a minute, which is more than `stop_timeout`.
+
+**Fix.** Once the listener closes, a closed connection is given up when no byte has moved for 5 s, in its outbox or in its socket. A client that reads keeps its time.
+
+**Test.** `clients_that_read_nothing_do_not_make_a_stop_time_out`.

@@ -18,3 +18,13 @@
 **Cost.** A slow upload holds all of its room from its start. One that makes no headway gives way, as before.
 
 **Tests.** `uploads_that_do_not_fit_together_take_turns` and `a_body_gets_no_part_of_a_room_that_cannot_hold_all_of_it`.
+
+## A waiting upload then held up small requests
+
+**Found by** a second tester, as a regression of this fix. Beside 16 slow uploads, their tenant's publishes, writes and deploys took 9 s, and were refused over HTTP/2.
+
+**Cause.** Every body of a declared length joined its tenant's line, of which only the head is served. So two bytes waited behind 13 MiB that did not fit.
+
+**Fix.** A body of up to 1 MiB takes its room at once if there is any, and joins the line only otherwise.
+
+**Test.** `a_small_request_passes_its_tenants_waiting_uploads`.

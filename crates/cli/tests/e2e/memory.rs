@@ -178,3 +178,18 @@ fn uploads_that_do_not_fit_together_take_turns() {
         }
     });
 }
+
+#[test]
+fn a_small_request_passes_its_tenants_waiting_uploads() {
+    let cluster = small_node();
+    cluster.deploy("chat", "guests/socket.wasm", "websockets = true");
+    let publish = cluster.control(0, "S/chat/channels/a").post("hi");
+    publish.send().json(200);
+    // Only one fits at a time.
+    let bytes = upload_bytes(&cluster, "bound") * 2 / 5;
+    let _uploads = [(); 8].map(|()| begin_upload(&cluster, "default", Digest::of(b""), bytes));
+    wait_until("the first to have room", || upload_bytes(&cluster, "depth") >= bytes);
+    // Over HTTP/2, one that has to wait is refused.
+    let publish = publish.version(http::Version::HTTP_2);
+    (0..10).for_each(|_| _ = publish.once().unwrap().json(200));
+}

@@ -73,6 +73,15 @@ impl Inbox {
         received.pongs.into()
     }
 
+    /// For what the client sends after [`Next::End`], which nobody hears. Returns whether its close frame may still come.
+    pub fn discard(&mut self, bytes: &mut [u8]) -> bool {
+        if self.end.is_none() && !bytes.is_empty() {
+            self.receive(bytes);
+        }
+        self.waiting = Events::default();
+        self.end.is_none()
+    }
+
     /// Ask after each change, and at [`Inbox::due`].
     pub fn poll(&mut self, outbox: &mut Outbox, now: Instant) -> Option<Next> {
         let is_awaited = self.decoder.held_bytes() > 0 && self.wants_bytes(outbox);

@@ -1,6 +1,6 @@
 //! A guest hears of each socket's end, and a close cuts nothing that came before it.
 
-use std::io::Write;
+use std::io::{ErrorKind, Read, Write};
 use std::time::Duration;
 
 use serde_json::json;
@@ -8,6 +8,7 @@ use tungstenite::Message;
 
 use super::javascript::deploy_script;
 use super::{HOST, open, open_with, publish, serving};
+use crate::harness::process::{Signal, signal, wait_gone};
 use crate::harness::{Cluster, expect_refusals, raw, wait_until};
 
 /// It tells the socket at `/watch` of all others. A handler that waits does so until the store has the key `go`.
@@ -56,6 +57,41 @@ fn a_close_waits_for_a_client_that_reads_its_last_message_slowly() {
     let mut next = || std::iter::repeat_with(|| client.next()).find(|it| *it != Ok("".into()));
     assert!(next() == Some(Ok(text)));
     assert_eq!(next(), Some(Err(0x0c20)));
+}
+
+/// A proxy would hang up too, while it still has bytes for the client.
+#[test]
+fn a_node_hangs_up_only_after_its_clients_close_frame() {
+    let cluster = serving(1);
+    let mut client = open(&cluster, 0, "/ws/");
+    client.send("!close 4001");
+    assert_eq!(client.next(), Err(4001));
+    let socket = client.0.get_mut();
+    socket.write_all(b"\x89\x80\0\0\0\0\x81\x82\0\0\0\0hi").unwrap();
+    socket.set_read_timeout(Some(Duration::from_secs(1))).unwrap();
+    assert_eq!(socket.read(&mut [0]).map_err(|it| it.kind()), Err(ErrorKind::WouldBlock));
+    socket.write_all(b"\x88\x82\0\0\0\0\x0f\xa1").unwrap();
+    // Less than the node waits for the frame.
+    socket.set_read_timeout(Some(Duration::from_secs(40))).unwrap();
+    assert_eq!(socket.read(&mut [0]).unwrap(), 0);
+}
+
+#[test]
+fn clients_that_read_nothing_do_not_make_a_stop_time_out() {
+    let mut cluster = serving(1);
+    cluster.power_cut();
+    // The kernel takes all of the first's message, and only a part of the second's.
+    let _stalled = [20_000, 900_000].map(|bytes| {
+        let connect = || raw::connect_narrowly(&cluster.file.nodes[0].calls);
+        let mut client = open_with(connect, HOST, "/ws/");
+        client.send(&"x".repeat(bytes));
+        client.0.get_mut().read_exact(&mut [0]).unwrap();
+        client
+    });
+    signal(cluster.pid(0), Signal::TERM);
+    wait_gone(&[cluster.pid(0)]);
+    let log = std::fs::read_to_string(cluster.path("restarted-0.log")).unwrap();
+    assert!(log.contains("all its work done"), "{log}");
 }
 
 #[test]

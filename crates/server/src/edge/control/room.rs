@@ -16,6 +16,8 @@ use crate::edge::Body;
 const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(250);
 /// A third of the least time that a body has to arrive.
 const UPLOAD_WAIT_MAX: Duration = Duration::from_secs(10);
+/// A publish, a key's value or a deploy's settings. If it fits, it passes its tenant's uploads that do not.
+const PASSING_BYTES_MAX: usize = 1 << 20;
 
 impl ControlEdge {
     fn make_room(&self, tenant: &Tenant, bytes: usize) {
@@ -54,7 +56,7 @@ impl ControlEdge {
         let ahead = declared.filter(|it| *it <= bytes_max.min(self.uploads.permit_max()));
         let reading = async {
             let (mut permit, bytes) = (self.uploads.open(tenant.clone()), ahead.unwrap_or(0));
-            if bytes > 0 {
+            if bytes > PASSING_BYTES_MAX || !permit.try_grow(bytes) {
                 let room = self.making_room(&tenant, bytes, permit.grow(bytes, now()));
                 body.await_room(UPLOAD_WAIT_MAX, room).await?;
             }

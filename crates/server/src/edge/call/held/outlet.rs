@@ -2,7 +2,7 @@
 
 use std::io::{self, IoSlice};
 use std::mem::MaybeUninit;
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsRawFd, RawFd};
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
@@ -33,11 +33,14 @@ pub(super) trait Outlet: Send {
 
     fn poll_flush(&mut self, context: &mut Context) -> Poll<io::Result<()>>;
 
-    /// Discards what the client sends.
-    fn poll_hang_up(&mut self, context: &mut Context) -> Poll<()>;
+    /// Gives `discard` what the client sends.
+    fn poll_hang_up(&mut self, context: &mut Context, discard: impl FnMut(&mut [u8])) -> Poll<()>;
+
+    /// None if it shares one.
+    fn own_socket(&self) -> Option<RawFd>;
 
     /// After all was written.
-    fn end(self) -> impl Future<Output = ()> + Send;
+    fn end(&mut self) -> impl Future<Output = ()> + Send;
 
     /// So that the client cannot take what it has got for the whole.
     fn reset(self);
@@ -71,13 +74,25 @@ impl Outlet for Http1 {
         Pin::new(&mut self.0).poll_flush(context)
     }
 
-    fn poll_hang_up(&mut self, context: &mut Context) -> Poll<()> {
-        while !ready!(self.poll_read(context, |bytes| bytes.is_empty())) {}
+    fn poll_hang_up(
+        &mut self,
+        context: &mut Context,
+        mut discard: impl FnMut(&mut [u8]),
+    ) -> Poll<()> {
+        let mut is_end = |bytes: &mut [u8]| {
+            discard(bytes);
+            bytes.is_empty()
+        };
+        while !ready!(self.poll_read(context, &mut is_end)) {}
         Poll::Ready(())
     }
 
+    fn own_socket(&self) -> Option<RawFd> {
+        Some(self.0.tcp().as_raw_fd())
+    }
+
     /// The kernel would discard the rest if the client wrote after the close, as it does for a ping.
-    async fn end(mut self) {
+    async fn end(&mut self) {
         let began = Instant::now();
         while timeout(LINGER_MAX, self.0.shutdown()).await.is_err()
             && began.elapsed() < PATIENCE
@@ -108,11 +123,15 @@ impl Outlet for SendStream<Unwritten> {
         Poll::Ready(Ok(()))
     }
 
-    fn poll_hang_up(&mut self, context: &mut Context) -> Poll<()> {
+    fn poll_hang_up(&mut self, context: &mut Context, _: impl FnMut(&mut [u8])) -> Poll<()> {
         self.poll_reset(context).map(drop)
     }
 
-    async fn end(mut self) {
+    fn own_socket(&self) -> Option<RawFd> {
+        None
+    }
+
+    async fn end(&mut self) {
         let nothing = Unwritten { bytes: Bytes::new(), keeper: Keeper::Nobody };
         let _it_may_be_reset = self.send_data(nothing, true);
     }

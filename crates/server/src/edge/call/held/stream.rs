@@ -22,7 +22,7 @@ use super::wire::Wire;
 use super::{Held, Holding, Wish, remove_headers, subscribe};
 use crate::edge::call::Download;
 use crate::edge::payload::Unwritten;
-use crate::edge::{Answer, ConnectionSlot, reply};
+use crate::edge::{Answer, ConnectionSlot, ConnectionTable, reply};
 use crate::sockets::Socket;
 
 pub(in crate::edge) struct HeldStream {
@@ -31,6 +31,7 @@ pub(in crate::edge) struct HeldStream {
     place: Option<Permit>,
     holding: Arc<Holding>,
     tenant: Name,
+    table: Arc<ConnectionTable>,
 }
 
 impl HeldStream {
@@ -69,7 +70,8 @@ impl HeldStream {
         holding.put(&socket, &wish.service, std::mem::take(answer.body_mut()).into());
         subscribe(&socket, channels.into_iter().map(|it| (it, true)).collect()).await;
         let (holding, tenant) = (holding.clone(), wish.service.tenant.clone());
-        Some(Held::Stream(HeldStream { socket, keep_alive, place, holding, tenant }))
+        let table = slot.table.clone();
+        Some(Held::Stream(HeldStream { socket, keep_alive, place, holding, tenant, table }))
     }
 
     pub(super) fn spawn(
@@ -88,17 +90,17 @@ impl HeldStream {
     }
 
     async fn serve(self, outlet: impl Outlet, keeps: impl Send) {
-        let HeldStream { socket, keep_alive, place, holding, tenant } = self;
+        let HeldStream { socket, keep_alive, place, holding, tenant, table } = self;
         let (mut wire, _kept) = (Wire::new(outlet, socket, keep_alive), (keeps, place));
         poll_fn(|context| {
             if wire.pump(context, |outbox| outbox.is_open()) {
-                std::task::ready!(wire.writer.outlet.poll_hang_up(context));
+                std::task::ready!(wire.writer.outlet.poll_hang_up(context, |_| {}));
                 wire.socket.mailbox.with(|outbox| outbox.broke());
             }
             Poll::Ready(())
         })
         .await;
-        Box::pin(holding.storms.end(&tenant, wire.finish())).await;
+        Box::pin(holding.storms.end(&tenant, wire.finish(&table, |_| false))).await;
     }
 }
 

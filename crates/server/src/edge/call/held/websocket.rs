@@ -26,13 +26,14 @@ use super::wire::Wire;
 use super::{HELD_BYTES, Held, Holding, Wish, handshake, remove_headers, subscribe};
 use crate::edge::call::addressing::request;
 use crate::edge::call::cookies::Author;
-use crate::edge::{Answer, ConnectionSlot, turns};
+use crate::edge::{Answer, ConnectionSlot, ConnectionTable, turns};
 use crate::sockets::Socket;
 
 pub(in crate::edge) struct WebSocket {
     socket: Socket,
     guest: Guest,
     place: Option<Permit>,
+    table: Arc<ConnectionTable>,
 }
 
 struct Guest {
@@ -76,7 +77,7 @@ impl WebSocket {
         let (holding, service) = (holding.clone(), wish.service.clone());
         let mut guest = Guest { debt: holding.debts.incur(), holding, service, conversation };
         guest.obey(&wish.response, &wish.author, &socket).await;
-        Some(Held::WebSocket(WebSocket { socket, guest, place }))
+        Some(Held::WebSocket(WebSocket { socket, guest, place, table: slot.table.clone() }))
     }
 
     pub(super) fn held_bytes(&self) -> usize {
@@ -89,7 +90,7 @@ impl WebSocket {
         transport: Box<dyn Transport>,
         keeps: impl Send + 'static,
     ) {
-        let WebSocket { socket, mut guest, place } = self;
+        let WebSocket { socket, mut guest, place, table } = self;
         let runtime = socket.runtime().clone();
         let _context = runtime.enter();
         socket.mailbox.with(|outbox| outbox.put_first(head));
@@ -108,14 +109,13 @@ impl WebSocket {
                 }
             }
             let last = client.wire.socket.mailbox.with(|outbox| client.inbox.last_event(outbox));
-            drop((client.inbox, client.permit));
-            Box::pin(guest.part(last, client.wire.finish())).await;
+            Box::pin(guest.part(last, client.finish(&table))).await;
         });
     }
 
     /// Its client has left before it got the handshake's answer.
     pub(super) fn abandon(self, keeps: impl Send + 'static) {
-        let WebSocket { socket, guest, place } = self;
+        let WebSocket { socket, guest, place, .. } = self;
         let last = socket.mailbox.with(|outbox| Inbox::default().last_event(outbox));
         socket.runtime().spawn(async move {
             let _kept = (keeps, place);
@@ -163,6 +163,15 @@ impl Client {
             call.as_mut().poll(context)
         })
         .await
+    }
+
+    async fn finish(self, table: &ConnectionTable) {
+        let mut reading = Some((self.inbox, self.permit));
+        let owes_close = |bytes: &mut [u8]| {
+            reading.take_if(|(inbox, permit)| !(inbox.discard(bytes) && reserve(permit, inbox)));
+            reading.is_some()
+        };
+        self.wire.finish(table, owes_close).await
     }
 
     fn call_ended(&mut self, was_refused: bool, conversation: &Conversation) {

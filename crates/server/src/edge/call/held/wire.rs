@@ -1,17 +1,23 @@
 //! Writes a held connection's [`Outbox`] to its [`Outlet`], and gives it the time.
 
-use std::future::poll_fn;
+use std::future::{pending, poll_fn};
 use std::io;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use tokio::time::{Sleep, sleep};
 use torpor_grip::KeepAlive;
-use torpor_grip::connection::{Outbox, State};
+use torpor_grip::connection::{Outbox, PATIENCE, State};
 
 use super::outlet::Outlet;
-use crate::sockets::Socket;
+use crate::edge::ConnectionTable;
+use crate::edge::delivery::Delivery;
+use crate::sockets::{Mailbox, Socket};
+
+/// For a client that takes no byte. Twice this, and the spread of the closes, fit in the default `stop_timeout`.
+const PATIENCE_IN_A_STOP: Duration = Duration::from_secs(5);
 
 pub(super) struct Wire<O> {
     pub socket: Socket,
@@ -46,30 +52,80 @@ impl<O: Outlet> Wire<O> {
     }
 
     /// For one that is no longer open. It counts as no subscriber while its client takes the rest.
-    pub async fn finish(self) {
+    ///
+    /// `owes_close` gets what the client still sends, if anything, and says whether to wait for its close frame.
+    pub async fn finish(self, table: &ConnectionTable, owes_close: impl FnMut(&mut [u8]) -> bool) {
         let Wire { socket, mut writer } = self;
-        let (mailbox, mut is_sending) = (socket.mailbox.clone(), true);
+        let (mailbox, own_socket) = (socket.mailbox.clone(), writer.outlet.own_socket());
         drop(socket);
-        let mut flush = |outbox: &mut Outbox, context: &mut Context| {
-            // The client may be blocked in a write, or may have shut only its own side.
-            is_sending = is_sending && writer.outlet.poll_hang_up(context).is_pending();
-            writer.pump(outbox, context);
-            if outbox.state().is_over() {
-                Poll::Ready(outbox.state().clone())
-            } else {
-                Poll::Pending
+        let undelivered = || {
+            let unwritten = mailbox.with(|it| it.unwritten().map(Bytes::len).sum::<usize>());
+            (unwritten, own_socket.map(Delivery::of))
+        };
+        let stalled_in_a_stop = async {
+            table.closing.begun().await;
+            loop {
+                let before = undelivered();
+                sleep(PATIENCE_IN_A_STOP).await;
+                if undelivered() == before {
+                    break;
+                }
             }
         };
-        match poll_fn(|context| mailbox.watch(context, &mut flush)).await {
-            State::Closed(_) => writer.outlet.end().await,
-            State::Broken(Some(_)) => writer.outlet.reset(),
-            // A client that has shut only its own side still gets what the kernel has.
-            _ => {}
+        tokio::select! {
+            biased;
+            () = writer.see_off(&mailbox, table, owes_close) => {}
+            () = stalled_in_a_stop => mailbox.with(|outbox| outbox.broke()),
+        }
+        // A client that has shut only its own side still gets what the kernel has.
+        if mailbox.with(|outbox| matches!(outbox.state(), State::Broken(Some(_)))) {
+            writer.outlet.reset();
         }
     }
 }
 
 impl<O: Outlet> Writer<O> {
+    async fn see_off(
+        &mut self,
+        mailbox: &Mailbox,
+        table: &ConnectionTable,
+        mut owes_close: impl FnMut(&mut [u8]) -> bool,
+    ) {
+        let mut is_sending = true;
+        // The client may be blocked in a write, or may have shut only its own side.
+        let mut poll_farewell = |outlet: &mut O, context: &mut Context| {
+            is_sending =
+                is_sending && outlet.poll_hang_up(context, |it| _ = owes_close(it)).is_pending();
+            if is_sending && owes_close(&mut []) { Poll::Pending } else { Poll::Ready(()) }
+        };
+        let mut flush = |outbox: &mut Outbox, context: &mut Context| {
+            _ = poll_farewell(&mut self.outlet, context);
+            self.pump(outbox, context);
+            match outbox.state() {
+                State::Closed(_) => Poll::Ready(true),
+                State::Broken(_) => Poll::Ready(false),
+                State::Open | State::Flushing(_) => Poll::Pending,
+            }
+        };
+        if !poll_fn(|context| mailbox.watch(context, &mut flush)).await {
+            return;
+        }
+        // Calls wait for an upgrade.
+        let upgrade = async {
+            table.closing.begun().await;
+            if !table.passing.has_begun() {
+                pending().await
+            }
+        };
+        // A proxy takes all at once, and hangs up when the node does. Only the close frame shows that its client has all.
+        tokio::select! {
+            () = poll_fn(|context| poll_farewell(&mut self.outlet, context)) => {}
+            () = sleep(PATIENCE) => {}
+            () = upgrade => {}
+        }
+        self.outlet.end().await
+    }
+
     fn pump(&mut self, outbox: &mut Outbox, context: &mut Context) {
         while !outbox.state().is_over() {
             match self.poll_write(outbox, context) {
