@@ -25,3 +25,11 @@ By reading, stalls are counted only during a detour, a link in doubt seeks no re
 
 **Test.** The scenario `broken-links` has all four, and each of its first twelve seeds failed before. The planted bugs are `DropsEndSessions`, `UntestedLink` and `NoLinkProbation`.
 The simulator did report dropped envelopes, but any close satisfied its check of channels. A broken link that holds envelopes now also ends its session after an unanswered hail, as the driver does.
+
+## A refusal that came before any relay
+
+A tester found an event stream silent for up to 10 s once a firewall began to reject its shard's leader. The leader was refused before it had a relay, took the entry for dead, and ended its session without a word.
+The entry had a relay by the time that it noticed, so it kept the session until the next renewal.
+
+Now an entry renews its sessions with a peer when their link goes down, which is after 2 s. It then learns that they have ended, and joins again or closes the sockets that have missed something.
+Joining anew at that point would also close sockets of sessions that are well, for a publish that is on its way. The test is `a_refusal_before_any_relay_silences_no_socket_for_long`.

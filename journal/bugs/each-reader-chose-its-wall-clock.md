@@ -30,3 +30,17 @@ Keeping the latest time only in the leader's memory: clocks are often corrected 
 **Why it was missed.** The simulator's checks of delays and keys were off once any clock had jumped, and it added up all days of a bill. `observer/true_time.rs` now checks delays, pauses, keys, days and the logs' time while most clocks are right.
 
 **Tests.** `crates/logs/src/tests/clocks.rs`, `crates/sim/src/scenarios/clocks/waits.rs`, and the scenario `wrong-clock`, which catches the planted `OneWallTime`.
+
+## Usage that waited held back a tenant's writes
+
+A tester found that this fix stopped a tenant with a quota on storage during a dispute over the day: after a third of its room, each write ended as `outcome_unavailable`.
+
+**Cause.** One report has both usage and the growth of storage, and a node has one open for each tenant. The leader refused it for want of a day, so no growth was heard, and writes waited for that.
+
+**Fix.** The leader takes such a report as `Undated`. Its growth counts, and its usage is handed back to the node, for a later report. The row of the node's last reports notes that, so each copy gets the same answer, whichever leader it reaches.
+
+**Rejected.** Splitting a refused report at its node: an earlier copy may have counted, and usage would be billed twice. Dating it by the earlier clock: that may bill 1970 again.
+
+**Cost.** One more action in store format 8. Waiting usage goes through the log in each round.
+
+**Test.** `writes_go_on_while_clocks_dispute_the_day_and_are_billed_once_afterwards`.

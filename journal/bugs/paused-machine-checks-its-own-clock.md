@@ -27,3 +27,11 @@ If a machine has a quorum of every shard and the only other one dies, writes and
 
 **Tests.** The scenario `paused-machine` runs all scenes of `hidden-pause` with two nodes on a machine. Each of its first five seeds failed before, with stale results, late effects or reads that no order explains.
 The planted bugs are `TrustOwnMachine` and `ForwardWithinMachine`. `membership/peers/tests.rs` has the table's rows.
+
+## Open: newcomers that die stop a machine that has every quorum
+
+A tester had three nodes on one machine and a fourth on another. A fifth joined, and the last two died during its first copies. All calls got `route_unavailable` for 11 s, until the moves were given up. Release 0.6.0 served them.
+If such a move has ended, calls to all shards stop until one of the two returns.
+
+The cause is the table's first row. A planned successor counts, as another node of this machine may hand over to it just before a pause, unknown to this one. Counting it only from the handover needs every node of the machine to have heard of that step first.
+Without that, an old generation could be served, so the rule stays. No test shows this yet.

@@ -41,6 +41,8 @@ pub(super) struct Link {
     /// The number of the last change, and when it was sent.
     changes: u64,
     sent_at: Instant,
+    /// The relay may have ended it without a word, so the next change is due at once.
+    pub is_doubted: bool,
     /// The topics that it adds, until it is answered.
     unanswered: Option<Vec<Topic>>,
 }
@@ -64,15 +66,24 @@ impl Session {
         self.changes.clear();
         self.leaving.append(&mut self.leaving_asked);
         self.joins += 1;
-        self.link =
-            Some(Link { leader, term, number, sequence: 0, changes: 0, sent_at: now, unanswered });
+        self.link = Some(Link {
+            leader,
+            term,
+            number,
+            sequence: 0,
+            changes: 0,
+            sent_at: now,
+            is_doubted: false,
+            unanswered,
+        });
         FromEntry::Join { cursor: self.cursor, topics }
     }
 
     /// One at a time, so that a storm of subscriptions goes in few messages.
     pub fn next_change(&mut self, now: Instant) -> Option<FromEntry> {
         let link = self.link.as_mut().filter(|link| link.unanswered.is_none())?;
-        if self.changes.is_empty() && self.leaving.is_empty() && now - link.sent_at < RENEW_AFTER {
+        let renews = std::mem::take(&mut link.is_doubted) || now - link.sent_at >= RENEW_AFTER;
+        if self.changes.is_empty() && self.leaving.is_empty() && !renews {
             return None;
         }
         self.leaving_asked.append(&mut self.leaving);

@@ -485,6 +485,12 @@ impl Subscribers {
         }
     }
 
+    /// A peer that a firewall has refused in this node's name takes this node for dead, and ends its sessions.
+    pub fn renew_with(&mut self, peer: NodeId) {
+        let links = self.sessions.values_mut().filter_map(|session| session.link.as_mut());
+        links.filter(|link| link.leader == peer).for_each(|link| link.is_doubted = true);
+    }
+
     /// Sends what the sessions have gathered. Returns the shards whose leaders are needed.
     pub fn poll(&mut self, now: Instant) -> Vec<GroupId> {
         let mut leaderless = Vec::new();

@@ -74,9 +74,14 @@ impl Scheduler {
             }
             Command::Change(it) => (&mut it.unix_ms, may_start_schedule(&it.change)),
             Command::Prune(it) => (&mut it.unix_ms, false),
-            Command::Tenant(TenantCommand { action: TenantAction::OnDay(day, report), .. }) => {
-                if matches!(&**report, TenantAction::Report { usage, .. } if !usage.is_empty()) {
-                    *day = self.today(requester, io)?;
+            Command::Tenant(TenantCommand { action: action @ TenantAction::OnDay(..), .. }) => {
+                if let TenantAction::OnDay(day, report) = action
+                    && matches!(&**report, TenantAction::Report { usage, .. } if !usage.is_empty())
+                {
+                    match self.today(requester, io)? {
+                        Some(today) => *day = today,
+                        None => *action = TenantAction::Undated(report.clone()),
+                    }
                 }
                 return Ok(());
             }
@@ -107,15 +112,15 @@ impl Scheduler {
         (!time.has_just_jumped(io)).then_some(start_ms).ok_or(Undated::ForNow)
     }
 
-    /// A bill stays for good, so it waits while the clocks dispute the day, if a silent node could settle that.
-    fn today(&mut self, requester: Requester, io: &Io) -> Result<Day, Undated> {
+    /// A bill stays for good, so there is none while the clocks dispute the day, if a silent node could settle that.
+    fn today(&mut self, requester: Requester, io: &Io) -> Result<Option<Day>, Undated> {
         let time = self.time(requester, false, io)?;
         let today = Day::at(time.unix);
         let is_clear = today == Day::at(Duration::from_millis(time.latest_ms));
-        match is_clear || WallTime::are_all_heard(self.group, io) {
-            true => Ok(today),
-            false => Ok(Day::at(self.time(requester, true, io)?.unix)),
-        }
+        let counts = is_clear
+            || WallTime::are_all_heard(self.group, io)
+            || WallTime::agreed(self.group, io).is_ok();
+        Ok(counts.then_some(today))
     }
 
     fn time(

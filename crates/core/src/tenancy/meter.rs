@@ -179,6 +179,16 @@ impl Meter {
         }
     }
 
+    /// The shard has counted only the growth of the open report, so its usage goes into a later one.
+    fn take_back(&mut self, tenant: &Name, now: Instant) {
+        let (_, tab) = self.open[tenant].clone();
+        self.take(tenant, Step::Close, now);
+        for (service, usage) in tab.services {
+            let service = ServiceId { tenant: tenant.clone(), service };
+            self.record(&(service, tab.oldest.unwrap_or_default(), tab.ownership), usage, now);
+        }
+    }
+
     fn take(&mut self, tenant: &Name, step: Step, now: Instant) {
         write_down(&mut self.unjournaled, tenant, &step);
         self.carry_out(tenant, step, now);
@@ -375,6 +385,10 @@ pub(super) fn reported(tenant: Name, answer: Result<ShardResponse, Silence>, io:
     match answer {
         Ok(ShardResponse::Stored { .. }) => {
             io.accounts.meter.take(&tenant, Step::Close, io.now);
+            hurry(&tenant, io);
+        }
+        Ok(ShardResponse::Nothing) => {
+            io.accounts.meter.take_back(&tenant, io.now);
             hurry(&tenant, io);
         }
         _ => io.accounts.meter.unsent.push_back(tenant),

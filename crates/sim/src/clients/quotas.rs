@@ -244,7 +244,7 @@ impl World {
         }
     }
 
-    fn ask_about_tenant(&mut self, request: TenantRequest) -> Script<TenantReply> {
+    pub fn ask_about_tenant(&mut self, request: TenantRequest) -> Script<TenantReply> {
         match self.ask(None, &ControlRequest::Tenant(request))? {
             Ok(ControlReply::Tenant(reply)) => Ok(reply),
             other => Err(failure("WrongReply", format_args!("{other:?}"))),

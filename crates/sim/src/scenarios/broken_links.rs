@@ -146,3 +146,32 @@ fn loses_packets(world: &mut World, service: &ServiceId) -> Script<Link> {
         false => Err(failure("HeldByLink", "calls still take the link that loses packets")),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::dice::Dice;
+
+    #[test]
+    fn a_refusal_before_any_relay_silences_no_socket_for_long() {
+        for seed in 0..4 {
+            let world = &mut World::new(Default::default(), Setup::calm(3), Dice::new(seed), None);
+            world.nodes().for_each(|node| world.start(node));
+            world.wait_until_ready().unwrap();
+            let service = add_tenant(world, "app", 1).unwrap().remove(0);
+            world.audit_channels_of(service.clone());
+            let peer = world.leader_of(world.shard_of(&service)).unwrap();
+            let entry = world.nodes_apart_from(peer).next().unwrap();
+            let channel = world.any_channel();
+            world.open_socket(entry, service.clone(), channel.clone());
+            world.run_for(secs(1));
+            Link { entry, peer }.cut(world, None, true, secs(30));
+            world.tell(peer, Event::PeerGone { peer: entry });
+            world.run_for(secs(4));
+            let before = world.deliveries();
+            world.publish_as_owner(peer, service, channel);
+            world.run_for(secs(1));
+            assert_eq!(world.deliveries() - before, 1, "seed {seed}");
+        }
+    }
+}

@@ -111,6 +111,8 @@ pub enum TenantAction {
         oldest: Generation,
         growth: Growth,
     },
+    /// A `Report` whose day is in dispute. Only its growth counts, and its node gets `Nothing` and keeps the usage.
+    Undated(Box<TenantAction>),
 }
 
 /// The result of an action, as its receipt keeps it.
@@ -120,7 +122,7 @@ enum Verdict {
         created: bool,
     },
     Rejected(Problem),
-    /// Nothing was charged: only a census can tell whether there is room.
+    /// Nothing was charged: only a census can tell whether there is room. Or a report's usage is handed back.
     Uncounted,
 }
 
@@ -166,7 +168,10 @@ impl TenantAction {
     }
 
     fn without_basis(&self) -> &TenantAction {
-        if let TenantAction::Counted(_, action) | TenantAction::OnDay(_, action) = self {
+        if let TenantAction::Counted(_, action)
+        | TenantAction::OnDay(_, action)
+        | TenantAction::Undated(action) = self
+        {
             action
         } else {
             self
@@ -290,6 +295,7 @@ impl TenantCommand {
         let lifecycle = Lifecycle::load(rows, tenant)?;
         let (is_deleting, done) =
             (lifecycle.state() == TenantState::Deleting, Verdict::Done { created: false });
+        let is_undated = matches!(self.action, TenantAction::Undated(_));
         match self.action.without_basis() {
             TenantAction::Advance(number, progress) => {
                 lifecycle.advance(rows, tenant, *number, *progress).map(|()| done)
@@ -330,7 +336,7 @@ impl TenantCommand {
             TenantAction::EarlyReport(..) | TenantAction::Report0_5(..) => {
                 unreachable!("it was updated")
             }
-            TenantAction::Counted(..) | TenantAction::OnDay(..) => {
+            TenantAction::Counted(..) | TenantAction::OnDay(..) | TenantAction::Undated(_) => {
                 unreachable!("an action is wrapped once at most")
             }
             TenantAction::Put { quotas, unix_ms } => {
@@ -381,9 +387,14 @@ impl TenantCommand {
                 reservations::release(rows, tenant, *id).map(|()| Verdict::Done { created: false })
             }
             TenantAction::Report { node, .. }
-                if !usage::is_new_report(rows, tenant, *node, self.token)? =>
+                if !usage::is_new_report(rows, tenant, (*node, self.token), is_undated)? =>
             {
-                Ok(Verdict::Done { created: false })
+                let was_handed_back = usage::was_handed_back(rows, tenant, *node, self.token)?;
+                Ok(if was_handed_back { Verdict::Uncounted } else { done })
+            }
+            TenantAction::Report { growth, .. } if is_undated => {
+                QuotaAccount::edit(rows, tenant, |account| account.report(*growth, now))?;
+                Ok(Verdict::Uncounted)
             }
             TenantAction::Report { usage, oldest, growth, .. } => {
                 if !lifecycle.standing.ownership().came_after(*oldest) {

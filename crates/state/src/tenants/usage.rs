@@ -17,15 +17,34 @@ fn usage_key(tenant: &Name) -> Key {
     Key::of_tenant(Space::Metered, tenant)
 }
 
-/// Notes the report as counted. A node has one open at a time, so its tokens rise.
-pub(super) fn is_new_report(
-    rows: &mut impl RowsMut,
+/// The row has the last report of each incarnation, and then the newest again if its usage was handed back.
+fn reports_key(tenant: &Name, node: NodeId) -> Key {
+    Key::of_tenant(Space::Once, tenant).number(node.0.into())
+}
+
+fn last_reports(rows: &impl Rows, key: &Key) -> Result<(Vec<Token>, Option<Token>), DiskError> {
+    Ok(key.get_extended(rows)?.unwrap_or_default())
+}
+
+/// Whether the first copy of this report had no day. Each later copy must get the same answer.
+pub(super) fn was_handed_back(
+    rows: &impl Rows,
     tenant: &Name,
     node: NodeId,
     token: Token,
 ) -> Result<bool, DiskError> {
-    let key = Key::of_tenant(Space::Once, tenant).number(node.0.into());
-    let mut counted: Vec<Token> = key.get(rows)?.unwrap_or_default();
+    Ok(last_reports(rows, &reports_key(tenant, node))?.1 == Some(token))
+}
+
+/// Notes the report as counted. A node has one open at a time, so its tokens rise.
+pub(super) fn is_new_report(
+    rows: &mut impl RowsMut,
+    tenant: &Name,
+    (node, token): (NodeId, Token),
+    is_handed_back: bool,
+) -> Result<bool, DiskError> {
+    let key = reports_key(tenant, node);
+    let (mut counted, _) = last_reports(rows, &key)?;
     if counted
         .iter()
         .any(|last| last.incarnation == token.incarnation && last.number >= token.number)
@@ -35,7 +54,11 @@ pub(super) fn is_new_report(
     counted.retain(|last| last.incarnation != token.incarnation);
     counted.insert(0, token);
     counted.truncate(REPORTING_INCARNATIONS_MAX);
-    key.put(rows, &counted).map(|()| true)
+    match is_handed_back {
+        true => key.put(rows, &(counted, token))?,
+        false => key.put(rows, &counted)?,
+    }
+    Ok(true)
 }
 
 /// A row of an earlier release ends after the first or the second part.

@@ -49,6 +49,7 @@ impl Node {
                 LinkChange::Down => {
                     self.io.note(Note::LinkDetoured, None);
                     self.give_up_calls(peer);
+                    self.channels.subscribers.renew_with(peer);
                 }
                 LinkChange::Mended => {}
             }

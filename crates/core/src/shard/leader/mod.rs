@@ -414,7 +414,10 @@ impl Leader {
                 | Command::Sweep
                 | Command::Jobs(_)
                 | Command::Finish(_)
-                | Command::Tenant(TenantCommand { action: TenantAction::OnDay(..), .. })
+                | Command::Tenant(TenantCommand {
+                    action: TenantAction::OnDay(..) | TenantAction::Undated(_),
+                    ..
+                })
         );
         let time = self.clock.stamp(io.now);
         let data = state::encode_with(time, command, terms, limit);

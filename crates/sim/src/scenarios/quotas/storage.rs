@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use torpor_check::history::Record;
-use torpor_core::control::ControlRequest;
+use torpor_core::control::{ControlRequest, TenantReply, TenantRequest};
 use torpor_model::limits::OUTCOME_MAX;
 use torpor_model::{CallKey, Digest, Instant, Name, OutcomeKind, Size};
 use torpor_state::map::{GroupId, Hash, home};
@@ -514,4 +514,36 @@ fn one_cut_link_holds_up_no_count() {
         let later = (0..20).take_while(|_| store_in(&mut world, &service, grows, BYTES)).count();
         assert!(later <= 2, "seed {seed}: {later}");
     }
+}
+
+#[test]
+fn writes_go_on_while_clocks_dispute_the_day_and_are_billed_once_afterwards() {
+    const WRITES: usize = 10;
+    const BYTES: u64 = 500_000;
+    let (mut world, services, quota) = with_room(0, WRITES, (WRITES as u64 + 2) * BYTES);
+    let tenant = &services[0].tenant;
+    let billed = |world: &mut World| -> u64 {
+        let usage = TenantRequest::Usage { tenant: tenant.clone(), after: None, limit: WRITES };
+        let Ok(TenantReply::Usage(page)) = world.ask_about_tenant(usage) else { panic!() };
+        page.items.iter().map(|it| it.usage.calls).sum()
+    };
+    world.run_for(secs(30));
+    let before = billed(&mut world);
+    let [dead, wrong, right] = Vec::from_iter(world.nodes())[..] else { panic!() };
+    world.stop(dead, secs(600));
+    world.machines[wrong].clock.set_wall_error(2 * 24 * 3600 * 1000);
+    // After a restart, nobody remembers the third clock.
+    [wrong, right].into_iter().for_each(|node| world.stop(node, ms(10)));
+    world.run_for(secs(10));
+    for service in services.chunks(1) {
+        call_all(&mut world, service, &format!("/sleep/4000/fills-{BYTES}/data"), false);
+    }
+    assert_eq!(billed(&mut world), before);
+    world.start(dead);
+    world.wait_until_ready().unwrap();
+    world.run_for(secs(30));
+    let stored = status(&mut world, tenant).holdings.storage_bytes;
+    assert!((quota - 2 * BYTES..quota - BYTES).contains(&stored), "{stored} of {quota}");
+    assert_eq!(billed(&mut world), before + WRITES as u64);
+    world.audit_tenant(&services[0]).unwrap();
 }
