@@ -20,13 +20,23 @@ impl Leader {
     /// Takes the RPCs whose wait is over.
     pub(super) fn take_waiting(&mut self, io: &mut Io) {
         while let Some((requester, rpc, _)) = self.awaiting_quota_grant.pop(io.now, |rpc| {
-            self.storage.holds_back(rpc, &self.requests.growth_bytes, io).is_none()
+            self.storage
+                .holds_back(rpc, &self.requests.growth_bytes, &self.outcomes.reservations, io)
+                .is_none()
         }) {
             self.take(requester, rpc, io);
         }
         while let Some((requester, mut rpc, _)) = self.awaiting_outcomes.pop(io.now, |rpc| {
             self.outcomes.hold_back(rpc, &self.storage, io).is_none()
-                && self.storage.awaits_reservations(rpc, &self.requests.growth_bytes, io).is_none()
+                && self
+                    .storage
+                    .awaits_reservations(
+                        rpc,
+                        &self.requests.growth_bytes,
+                        &self.outcomes.reservations,
+                        io,
+                    )
+                    .is_none()
         }) {
             self.claims.update_fence(&mut rpc.op);
             self.take(requester, rpc, io);
@@ -83,13 +93,19 @@ impl Leader {
         if let Some(quota_grant) = self.demands.foresee(&rpc.op) {
             return self.send_answer(requester, ShardResponse::QuotaGrant(quota_grant), io);
         }
-        if let Some(tenant) = self.storage.holds_back(&rpc, &self.requests.growth_bytes, io) {
+        if let Some(tenant) = self.storage.holds_back(
+            &rpc,
+            &self.requests.growth_bytes,
+            &self.outcomes.reservations,
+            io,
+        ) {
             return self.awaiting_quota_grant.join(tenant.clone(), requester, rpc, None, io.now);
         }
         let in_log = &self.requests.growth_bytes;
         let crowded = self.outcomes.hold_back(&rpc, &self.storage, io);
-        if let Some(tenant) = crowded.or_else(|| self.storage.awaits_reservations(&rpc, in_log, io))
-        {
+        if let Some(tenant) = crowded.or_else(|| {
+            self.storage.awaits_reservations(&rpc, in_log, &self.outcomes.reservations, io)
+        }) {
             return self.awaiting_outcomes.join(tenant.clone(), requester, rpc, None, io.now);
         }
         if let Some((tenant, _)) = turns::weigh(&rpc.op)

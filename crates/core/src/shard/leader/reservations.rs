@@ -43,6 +43,11 @@ impl Reservations {
         self.tenants.get(tenant).map_or(0, |held| held.bytes)
     }
 
+    /// The same less one, as the last may pass its shard's part.
+    pub fn bytes_but_one_of(&self, tenant: &Name) -> u64 {
+        self.tenants.get(tenant).map_or(0, |held| held.bytes - held.bytes / held.count as u64)
+    }
+
     pub fn has(&self, claim: Token) -> bool {
         self.claims.contains_key(&claim)
     }

@@ -91,7 +91,9 @@ enum Reserver {
 }
 
 /// One reservation is spared, as the last may pass its shard's part.
-fn reserver((tenant, part_bytes): (&Name, u64), io: &Io) -> Option<Reserver> {
+///
+/// Those made `here` count before their holders tell of them.
+fn reserver((tenant, part_bytes): (&Name, u64), here: &Reservations, io: &Io) -> Option<Reserver> {
     let is_taken = |reserved_bytes: u64| {
         part_bytes > 0
             && reserved_bytes > 0
@@ -99,7 +101,10 @@ fn reserver((tenant, part_bytes): (&Name, u64), io: &Io) -> Option<Reserver> {
     };
     match is_taken(quota_grant::reserved_part(tenant, 1, io)) {
         true => Some(Reserver::Slow),
-        false => is_taken(quota_grant::all_reserved_part(tenant, 1, io)).then_some(Reserver::Quick),
+        false => {
+            let told_bytes = quota_grant::all_reserved_part(tenant, 1, io);
+            is_taken(told_bytes.max(here.bytes_but_one_of(tenant))).then_some(Reserver::Quick)
+        }
     }
 }
 
@@ -143,10 +148,11 @@ impl Storage {
         &mut self,
         rpc: &'a Rpc,
         in_log: &BTreeMap<Name, u64>,
+        reserved: &Reservations,
         io: &mut Io,
     ) -> Option<&'a Name> {
         if let Some((tenant, bytes)) = unreserved_growth(&rpc.op, in_log, io)
-            && reserver((tenant, bytes), io) == Some(Reserver::Slow)
+            && reserver((tenant, bytes), reserved, io) == Some(Reserver::Slow)
             && quota_grant::awaits_recent(tenant, io)
         {
             return Some(tenant);
@@ -182,13 +188,14 @@ impl Storage {
         &mut self,
         rpc: &'a Rpc,
         in_log: &BTreeMap<Name, u64>,
+        reserved: &Reservations,
         io: &mut Io,
     ) -> Option<&'a Name> {
         let ((tenant, bytes), name) =
             unreserved_growth(&rpc.op, in_log, io).zip(name_of(&rpc.op))?;
         // It can be tried with no room, and comes again if it needs some.
         let is_trial = rpc.op.growth() == Some(Growth::MayBeNone);
-        let is_crowded = match reserver((tenant, bytes), io) {
+        let is_crowded = match reserver((tenant, bytes), reserved, io) {
             Some(_) if is_trial => return None,
             reserver => reserver == Some(Reserver::Quick),
         };
@@ -221,8 +228,9 @@ impl Storage {
     ) {
         let waited = name_of(op).and_then(|name| self.crowded.remove(name));
         let trial_since = waited.filter(|_| op.growth() == Some(Growth::MayBeNone)).map(|it| it.0);
-        let is_crowded = unreserved_growth(op, in_log, io)
-            .is_some_and(|it| reserver(it, io).is_some() && quota_grant::is_fresh(it.0, io));
+        let is_crowded = unreserved_growth(op, in_log, io).is_some_and(|it| {
+            reserver(it, reserved, io).is_some() && quota_grant::is_fresh(it.0, io)
+        });
         match op {
             Op::Command(Command::KeyValue(write), _) => {
                 let tenant = &write.access.service.tenant;
