@@ -23,3 +23,8 @@ A firing's stay in the window also follows the time of the leader's last claim, 
 **Cost.** One round trip and two small messages for each firing that runs on another node than its shard's leader.
 
 **Tests.** The scenario `large-tick` now freezes a holder. That lost 174 and 256 of 1,024 ticks, where 32 may be. `calls_keep_their_places_for_longer_once_a_claim_was_slow` has the window.
+
+**The first fix made another tenant miss ticks.** `no_tick_is_missed_beside_a_tenant_that_has_its_share_of_the_cells` missed 210, and had not been run with that fix.
+The stay was four times the sum of overhead and claim, and one call's overhead could count for up to 1 s. But a few calls wait long for a cell beside a tenant that has its share of them, whose refusals also shrink the window to two places. Long stays then let few firings start.
+Now the stay follows the larger of the two, and overhead gives at most 250 ms, as in 0.6.0. Only slow commits make it longer, so with quick commits the window is that of 0.6.0.
+We first suspected a bound on the firings under way, but there is none. Dropping the sum alone, or the higher limit alone, also passed, so that test has little margin. The table above was not measured again.

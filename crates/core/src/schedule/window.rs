@@ -18,10 +18,12 @@ const CALLS_MIN: usize = 2;
 const CALLS_MAX: usize = 32;
 /// A call leaves the window early, so that slow guests do not hold up other services. On busy nodes all calls are
 /// slow, and would then pile up, to be lost together with a node. So a call stays for this many usual overheads
-/// and commits. Only calls that end show the first, and the second is what a guest waits for when it writes.
+/// or commits. Only calls that end show the first, and the second is what a guest waits for when it writes.
 const STAY_OVERHEADS: u32 = 4;
 const STAY_MIN: Duration = Duration::from_millis(25);
 const STAY_MAX: Duration = Duration::from_millis(1000);
+/// An overhead includes the wait for a cell, which one tenant can make long. So it counts for less than a commit.
+const OVERHEAD_STAY_MAX: Duration = Duration::from_millis(250);
 /// The latest call makes up one part in this many of the usual overhead.
 const OVERHEAD_PARTS: u32 = 8;
 /// A refusal shrinks the window by as much as this many calls that ran make it grow.
@@ -99,13 +101,14 @@ impl Window {
     }
 
     pub fn enter(&mut self, id: RequestId, now: Instant) {
-        let stay = (STAY_OVERHEADS * (self.overhead + self.last_claim)).clamp(STAY_MIN, STAY_MAX);
+        let for_overhead = (STAY_OVERHEADS * self.overhead).min(OVERHEAD_STAY_MAX);
+        let stay = for_overhead.max(STAY_OVERHEADS * self.last_claim).clamp(STAY_MIN, STAY_MAX);
         self.calls.insert(id, now + stay, ());
     }
 
     pub fn ran(&mut self, id: RequestId, overhead: Duration) {
         self.calls.remove(id);
-        self.grow(overhead.min(STAY_MAX));
+        self.grow(overhead.min(OVERHEAD_STAY_MAX));
     }
 
     /// The call keeps its place for the whole stay, or quick refusals would speed the attempts up.
