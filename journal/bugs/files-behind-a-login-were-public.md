@@ -21,6 +21,8 @@
 | Cloudflare's spelling, which escapes `@` and `,` | A guard on `/@team/` would never see its own prefix |
 | Count every alias of a page | `/blog/*` matches `/blog/`, which would have hidden the public `blog.html`. Counting none was wrong too: a tester found `admin/index.html` open beside the pattern `/admin`. An alias counts if a pattern spells it out. |
 
+A tester then got past the guard by a rule of `_redirects`, which the component's `fetch` followed. A disguised path that has a rule now counts as one that has a file, and no rule leads a component from an open path to a guarded one.
+
 An exception such as `!/login` takes the file out by either of its paths, or `/*` would have guarded `login.html`.
 
 **Cost.** A client that spells a file's path otherwise takes one redirect. A call for the component with such a path goes by way of the files.

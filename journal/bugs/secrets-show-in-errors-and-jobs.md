@@ -8,6 +8,8 @@
 
 **Fix.** The mask has `repr`'s two forms too, and each line of 16 bytes or more that a value has once `\n` is read as a line break. The control API passes each job's path and failure through the mask of calls' records, which also knows where a text was cut. That covers the jobs that 0.6.0 stored.
 
+A tester then found that pydantic shows both ends of a long value. So any start of 24 bytes is hidden wherever it stands, and so is the end after three dots.
+
 **Cost.** Each read of jobs also reads the service's history. If the secrets cannot be read, a path shows as `[unknown]`.
 
 `job show` still gives a waiting or dead job's request as it was sent. That is the job's data, which the scope `data` may read.

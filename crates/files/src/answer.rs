@@ -51,6 +51,7 @@ enum Verdict {
     Unserved(u16, &'static str),
 }
 
+const AT_GUARDED_PATH: Verdict = Verdict::Plain(404, "Ask for this file at its guarded path.\n");
 const NO_FILE: Verdict = Verdict::Unserved(404, "There is no such file.\n");
 
 impl<H: Host> Site<'_, H> {
@@ -83,17 +84,29 @@ impl<H: Host> Site<'_, H> {
     /// A file has one spelling, so that a component which guards it may compare the path as text.
     async fn judge(&mut self, asked: &str, query: &str) -> Result<Verdict, Problem> {
         let FileOrder { files, asker, prefix_bytes, .. } = self.order;
-        let is_disguised =
-            || *asker == Asker::Component && spelling::is_disguised(&asked[*prefix_bytes..]);
-        let is_components =
-            || *asker == Asker::ClientOfBoth && files.pages.guarded_among(&[asked]).is_some();
-        Ok(match self.resolve(asked, query).await? {
-            // Its client may follow a redirect by itself.
-            Verdict::Misspelled if is_disguised() => {
+        let is_guarded = |path| files.pages.guarded_among(&[path]).is_some();
+        let is_components = || *asker == Asker::ClientOfBoth && is_guarded(asked);
+        let verdict = self.resolve(asked, query).await?;
+        // The route's one fallback is the same for every path, so no spelling gains anything by it.
+        let is_disguised = spelling::is_disguised(&asked[*prefix_bytes..])
+            && (matches!(verdict, Verdict::Misspelled)
+                || files.pages.nearest_fallback
+                || self.redirect_for(asked, query)?.is_some());
+        let leads_behind_guard = match &verdict {
+            Verdict::Moved(_, to) if *asker == Asker::Component => {
+                let path = to.split(['?', '#']).next().unwrap_or_default();
+                files.pages.guarded_among(&[path]).is_some() && !is_guarded(asked)
+            }
+            _ => false,
+        };
+        Ok(match verdict {
+            // A component's client may follow a redirect by itself, so it gets none of these two.
+            _ if is_disguised && *asker == Asker::Component => {
                 Verdict::Plain(400, "This path has an escape that it does not need.\n")
             }
+            _ if leads_behind_guard => AT_GUARDED_PATH,
             Verdict::Misspelled => Verdict::Misspelled,
-            Verdict::StandIn(..) if is_disguised() => Verdict::Misspelled,
+            _ if is_disguised && is_components() => Verdict::Misspelled,
             _ if !spelling::is_plain(asked) && is_components() => NO_FILE,
             verdict => verdict,
         })
@@ -136,11 +149,10 @@ impl<H: Host> Site<'_, H> {
         }
         let is_in_place = elsewhere.is_none() || rewrite.is_some();
         Ok(match self.guarded_path(&file, url_of) {
-            Some(guarded) if files.pages.guarded_among(&[asked]).is_none() => match asker {
-                Asker::Component => Verdict::Plain(404, "Ask for this file at its guarded path.\n"),
-                Asker::Client | Asker::ClientOfBoth => Verdict::Moved(307, guarded + query),
-            },
-            Some(guarded) if !is_in_place && guarded != asked => {
+            Some(guarded)
+                if files.pages.guarded_among(&[asked]).is_none()
+                    || !is_in_place && guarded != asked =>
+            {
                 Verdict::Moved(307, guarded + query)
             }
             None if let Some(own) = elsewhere.filter(|_| !is_in_place) => {

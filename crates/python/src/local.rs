@@ -18,6 +18,8 @@ pub struct Originals {
     /// Within the selection's root, as are the files.
     source: PathBuf,
     by_size: BTreeMap<u64, Vec<PathBuf>>,
+    /// Setuptools puts these into each wheel, even once their originals are gone.
+    leftovers: Vec<PathBuf>,
 }
 
 /// The folder that a distribution's `direct_url.json` names, if it names one.
@@ -41,12 +43,20 @@ impl Originals {
         };
         // What cannot be read was not copied either.
         for entry in WalkDir::new(source).into_iter().filter_entry(is_source).flatten() {
-            if let Some(metadata) = entry.metadata().ok().filter(|it| it.is_file()) {
+            if let Some(metadata) = entry.path().metadata().ok().filter(|it| it.is_file()) {
                 let path = entry.path().strip_prefix(&selection.root)?;
                 by_size.entry(metadata.len()).or_default().push(path.into());
             }
         }
-        Ok(Originals { source: source.strip_prefix(&selection.root)?.into(), selection, by_size })
+        let copies = Some(source.join("build/lib")).filter(|it| is_copy_by_setuptools(it));
+        let leftovers =
+            copies.into_iter().flat_map(WalkDir::new).flatten().map(|it| it.into_path()).collect();
+        Ok(Originals {
+            leftovers,
+            source: source.strip_prefix(&selection.root)?.into(),
+            selection,
+            by_size,
+        })
     }
 
     /// A backend may move or rename a file, so its bytes tell its original. It may also leave copies where git
@@ -61,6 +71,7 @@ impl Originals {
                 reason = reason.or(Some(found));
             }
         }
-        Ok(reason)
+        let is_stale = || self.leftovers.iter().any(|it| fs::read(it).is_ok_and(|it| it == copy));
+        Ok(reason.or_else(|| is_stale().then_some("it is left in build/lib from an earlier build")))
     }
 }

@@ -120,6 +120,16 @@ impl Selection {
 
     /// By the rules for the file, and for its folders below `top`.
     pub fn why_file_is_private(&mut self, top: &Path, path: &Path) -> Result<Option<&'static str>> {
+        let whole = self.root.join(path);
+        if whole.is_symlink() {
+            let target = whole.canonicalize()?;
+            let Ok(target) = target.strip_prefix(&self.root) else {
+                return Ok(Some("it is a link out of the project"));
+            };
+            if self.why_withheld(path, target, false)?.is_some() {
+                return Ok(Some("it is a link to what is left out"));
+            }
+        }
         for above in path.ancestors().take_while(|it| *it != top) {
             if let Some(reason) = self.why_private(above, above != path)? {
                 return Ok(Some(reason));

@@ -11,7 +11,10 @@ use torpor_model::secret::telling_lines;
 const MASK: &str = "[secret]";
 /// A shorter start is more likely chance than a secret.
 const START_BYTES_MIN: usize = 4;
-/// The same for a line within a line.
+/// So long a start is hidden wherever it stands, as a library may have cut the rest.
+const LONG_START_BYTES: usize = 24;
+const END_BYTES: usize = 23;
+/// A shorter line within a line is more likely chance too.
 const INNER_BYTES_MIN: usize = 16;
 /// Follows a quotation that was cut short.
 const CUT: &str = "\"...";
@@ -71,6 +74,8 @@ impl Mask {
             let rest = &line.as_bytes()[at..];
             let start = cuts.peek().map(|cut| &rest[..cut - at]).filter(|it| self.is_start(it));
             let bytes = self.longest_at(rest).max(start.map_or(0, <[u8]>::len));
+            let bytes =
+                if hidden_until <= Some(at) { bytes.max(self.long_start_at(rest)) } else { bytes };
             let given = places.iter().filter(|it| it.start == at);
             let bytes = given.map(Range::len).fold(bytes, usize::max);
             if bytes > 0 {
@@ -93,6 +98,14 @@ impl Mask {
         nearest.and_then(|it| it.starts_of(text).last().copied()).unwrap_or(0)
     }
 
+    /// How much of a part `text` begins with, if that is much.
+    fn long_start_at(&self, text: &[u8]) -> usize {
+        let (before, after) = self.around(text);
+        let common = |part: &Part| part.text.iter().zip(text).take_while(|(a, b)| a == b).count();
+        let longest = before.last().into_iter().chain(after.first()).map(common).max();
+        longest.filter(|it| *it >= LONG_START_BYTES).unwrap_or(0)
+    }
+
     fn is_start(&self, text: &[u8]) -> bool {
         text.len() >= START_BYTES_MIN
             && self.around(text).1.first().is_some_and(|it| it.text.starts_with(text))
@@ -107,11 +120,19 @@ impl Mask {
 fn forms(line: &str) -> Vec<String> {
     let quoted = format!("{line:?}");
     let quoted = &quoted[1..quoted.len() - 1];
-    let in_apostrophes = quoted.replace("\\\"", "\"");
+    let in_apostrophes = String::from_iter(line.chars().map(|sign| match sign {
+        '\\' | '\t' | '\r' => sign.escape_default().to_string(),
+        _ if sign == ' ' || !(sign.is_control() || sign.is_whitespace()) => sign.into(),
+        ..='\u{ff}' => format!("\\x{:02x}", u32::from(sign)),
+        _ => format!("\\u{:04x}", u32::from(sign)),
+    }));
+    // Pydantic shows both ends of a long value.
+    let end = in_apostrophes.ceil_char_boundary(in_apostrophes.len().saturating_sub(END_BYTES));
+    let end = (end > LONG_START_BYTES).then(|| format!("...{}", &in_apostrophes[end..]));
     let inner = line.split("\\n").map(|it| it.trim_end_matches("\\r"));
     let inner = inner.filter(|it| (INNER_BYTES_MIN..line.len()).contains(&it.len()));
     let whole = [line.into(), quoted.into(), in_apostrophes.replace('\'', "\\'"), in_apostrophes];
-    whole.into_iter().chain(inner.map(String::from)).collect()
+    whole.into_iter().chain(inner.map(String::from)).chain(end).collect()
 }
 
 impl Part {
@@ -155,6 +176,15 @@ mod tests {
     }
 
     #[test]
+    fn a_secret_is_found_where_a_library_has_cut_it() {
+        let secret = "sk_test_51AbCdEfGhIjKlMnOpQrStUvWxYz0123456789zyxwvu";
+        let both_ends = format!("input_value='{}...{}'", &secret[..24], &secret[29..]);
+        assert_eq!(mask(secret).line(&both_ends, true), "input_value='[secret]'");
+        assert_eq!(mask(secret).line(&format!("int: '{}", &secret[..40]), true), "int: '[secret]");
+        assert_eq!(mask("a\u{1}b\u{a0}c").line(r"'a\x01b\xa0c'", true), "'[secret]'");
+    }
+
+    #[test]
     fn text_that_only_resembles_a_secret_stays() {
         assert_eq!(mask("{\n  \"key\": 1\n}").line("{} \"key\": 1", true), "{} [secret]");
         assert_eq!(mask("?!\n--").line("what?!", true), "what[secret]");
@@ -172,6 +202,6 @@ mod tests {
         let start = spent();
         (0..8).for_each(|_| assert_eq!(mask.line(&line, true), MASK));
         assert!(spent() - start < std::time::Duration::from_secs(1));
-        assert_eq!(mask.0.len(), 199);
+        assert_eq!(mask.0.len(), 199 + 1, "one for each line, and their common end");
     }
 }

@@ -97,6 +97,7 @@ fn rules_add_join_and_remove_headers_in_their_order() {
     for (path, expected) in [
         ("/a.css", ["immutable", "a", "1, 2", ""]),
         ("/a.%63ss", ["no-cache", "a", "1, 2", ""]),
+        ("/%61.css", ["no-cache", "%61", "1, 2", ""]),
         ("/file.html", ["private", "route", "1", "nosniff"]),
         ("/none", ["no-cache", "route", "1", "nosniff"]),
     ] {
@@ -197,7 +198,7 @@ fn a_file_has_one_spelling() {
     let expected = ["307 /site/a.css?q", "307 /site/folder/404.html", "component"];
     assert_eq!(paths.map(|it| outcome(&mut site, it)), expected);
     site.order.asker = Asker::Component;
-    assert_eq!(paths.map(|it| site.get(it, &[]).status), [400, 400, 307]);
+    assert_eq!(paths.map(|it| site.get(it, &[]).status), [400, 400, 200]);
 }
 
 #[test]
@@ -241,6 +242,20 @@ fn a_pattern_for_what_is_below_a_page_leaves_the_page_public() {
         site(json!({"component_first": ["/site/file/*"], "html_handling": "auto-trailing-slash"}));
     site.order.asker = Asker::ClientOfBoth;
     assert_eq!(outcome(&mut site, "/file"), "file.html");
+}
+
+#[test]
+fn no_rule_leads_a_component_behind_its_own_guard() {
+    let mut site = site(json!({"component_first": ["/site/folder/*"], "redirects": [
+        {"from": "/site/folder/latest", "to": "/site/folder/404.html", "status": 302},
+        {"from": "/site/folder/app/*", "to": "/site/folder/404.html", "status": 200},
+        {"from": "/site/old", "to": "/site/folder/404.html?a", "status": 301}]}));
+    let paths = ["/%66older/latest", "/%66older/app/x", "/old", "/folder/latest"];
+    site.order.asker = Asker::ClientOfBoth;
+    assert_eq!(outcome(&mut site, paths[0]), "307 /site/folder/latest");
+    assert_eq!(outcome(&mut site, paths[1]), "307 /site/folder/app/x");
+    site.order.asker = Asker::Component;
+    assert_eq!(paths.map(|it| site.get(it, &[]).status), [400, 400, 404, 302]);
 }
 
 #[test]

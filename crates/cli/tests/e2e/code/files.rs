@@ -149,9 +149,11 @@ fn a_frameworks_output_is_published_without_its_server() {
     write(&cluster, ".assetsignore", "\u{feff}_routes.json\r\n");
     manifest(&cluster, "publish_hidden = ['_redirects']");
     cluster.cli(&["check"]).fails(1, "_redirects is never published");
-    manifest(&cluster, "");
+    write(&cluster, ".htaccess", "");
+    manifest(&cluster, "publish_hidden = ['.htaccess']");
     cluster.change(&["deploy"]);
     let status = |path| cluster.call(0, "site", path).send().status;
+    assert_eq!(status("/.htaccess"), 200);
     assert_eq!(paths.map(status), [200, 404, 404, 404, 404]);
 }
 

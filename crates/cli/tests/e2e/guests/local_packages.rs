@@ -50,4 +50,13 @@ fn their_private_files_stay_out() {
         "{deployed:?}"
     );
     assert_eq!(cluster.call(0, "app", "/").send().text(), "1 - - 1 - -");
+
+    // One is now only in setuptools' own folder, and the other is a link.
+    write("app/.env", "4");
+    fs::remove_file(cluster.path("shared/src/outside/secrets.json")).unwrap();
+    fs::remove_file(cluster.path("app/lib/src/inside/open.py")).unwrap();
+    std::os::unix::fs::symlink("../../../.env", cluster.path("app/lib/src/inside/open.py"))
+        .unwrap();
+    cluster.cli(&["deploy", "--build", "app"]).ok();
+    assert_eq!(cluster.call(0, "app", "/").send().text(), "- - - 1 - -");
 }
