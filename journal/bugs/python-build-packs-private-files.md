@@ -19,7 +19,7 @@
   "Any" in place of "all" was wrong: setuptools leaves a copy of each module in `build/lib`, which git usually ignores. That folder is now no part of a project, or it would bring the private files in again.
   `.torporignore` does not count for the source, as a user may well leave out a folder that is installed anyway.
 
-A tester then found two copies with no original: a link's content, and a file that the user had deleted but setuptools had kept. Links now count as their targets, and what only `build/lib` has is withheld.
+A tester then found two copies with no original: a link's content, and a file that the user had deleted but setuptools had kept. Links now count as their targets, and what only `build/lib` has is withheld. Such a package's metadata loses the logins in its URLs.
 
 **Cost.** A settings file with a database's password in a URL is now left out, and named, until `.torporignore` includes it.
 

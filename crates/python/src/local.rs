@@ -32,6 +32,12 @@ pub fn source_of(direct_url: &[u8]) -> Option<PathBuf> {
     Url::parse(&url).ok()?.to_file_path().ok()?.canonicalize().ok().filter(|it| it.is_dir())
 }
 
+/// A package's metadata quotes the URLs of its dependencies, and cannot be left out.
+pub fn without_logins(metadata: &[u8]) -> Vec<u8> {
+    let login = regex::bytes::Regex::new(r"(?-u)://[^/\s]+@").expect("it is valid");
+    login.replace_all(metadata, b"://").into_owned()
+}
+
 impl Originals {
     pub fn of(source: &Path, project: &Path, output: &Path) -> Result<Originals> {
         let is_inside = source.starts_with(project.canonicalize()?);
@@ -73,5 +79,14 @@ impl Originals {
         }
         let is_stale = || self.leftovers.iter().any(|it| fs::read(it).is_ok_and(|it| it == copy));
         Ok(reason.or_else(|| is_stale().then_some("it is left in build/lib from an earlier build")))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn metadata_loses_its_logins() {
+        let cleaned = super::without_logins(b"Requires-Dist: a @ git+https://ann:word@a.test/a@v1");
+        assert_eq!(cleaned, b"Requires-Dist: a @ git+https://a.test/a@v1");
     }
 }

@@ -218,8 +218,10 @@ fn withhold_private(
         let mut originals = Originals::of(source, build.folder, build.output)?;
         for (path, content) in package.files.iter().filter_map(|it| files.get_key_value(it)) {
             let shown = format!("{FOLDER}/{path}");
-            if !content.is_empty()
-                && !path.contains(".dist-info/")
+            if path.contains(".dist-info/") {
+                let cleaned = local::without_logins(content);
+                withheld.extend((cleaned != *content).then(|| (path.clone(), Node::file(cleaned))));
+            } else if !content.is_empty()
                 && !rules.matched(&shown, false).is_whitelist()
                 && let Some(reason) = originals.why_withheld(content)?
             {

@@ -33,7 +33,7 @@ const PRIVATE_CONTENTS: [(&str, &str); 4] = [
     // A password that starts so is a placeholder.
     (
         "it holds a URL with a password",
-        r#"(?-u)\w://[^/\s:"'`]*:(?:[^/\s"'`@${<%]|%[^(s])[^/\s"'`@]*@"#,
+        r#"(?-u)\w://[^/\s:,;"'`]*:(?:[^/\s"'`@${<%]|%[^(s])[^/\s"'`@]*@"#,
     ),
 ];
 const SEARCHED_BYTES: u64 = 64 << 10;
@@ -225,6 +225,7 @@ mod tests {
         let public = [
             ("compose.yaml", "postgres://app:${WORD}@db postgres://app:%(word)s@db"),
             ("page.html", "http://a.test:80/@ann git+ssh://git@a.test/b"),
+            ("rows.csv", "https://a.test,10:30,ann@a.test"),
             ("bundle.js", r#"url="a://"+user+":"+word+"@""#),
         ];
         assert_eq!(kept_out(&[], &[&private[..], &public].concat()), private.map(|it| it.0));
