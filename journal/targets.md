@@ -1,5 +1,45 @@
 # The targets, met and missed
 
+## Release 0.7.0, under way
+
+The rows are those of the list of 0.6.0's bugs: L loses or leaks, C stops others, W answers wrongly, O is overload, H hangs, R is rare, and T is a weakened test.
+*Fixed* means that the row's scripts were right on real processes, with and without their trigger, on a busy machine. [The known issues](../docs/known-issues.md) have all that is left, much of it found by those who tried to break the fixes.
+
+| Rows | State | What is left |
+|---|---|---|
+| L1, L2 | Fixed | `executed` is still a public field, so no type forces the doubt to be kept |
+| L3 to L6 | Fixed | Keys across several restores, an old attempt beside a restored job, and a recovery of only a callee's shard. `restored-job-is-done-without-its-work` failed in two of five runs at a load of 140, once traced to its own guest. |
+| L7 | Fixed | A tick's or a Python job's work after its response. A dead leader's claimed attempts count. |
+| L8 | Fixed | A guest that fetches its client's URL |
+| L9, L12, L13 | Fixed, and again after testers got past each | |
+| L10, L11, L14 | Fixed | An `RLock`, a lifespan inside a package, and uploads that the app resets |
+| L15, L17 | Fixed | |
+| L16 | Fixed | Recoveries with most clocks behind, and times to live |
+| L18 | Fixed on a smaller copy of its script: 40 and 115 lost, against 387 | The script itself was not run |
+| C1, C2 | Fixed | The search for other sizes did not cover schedules, stored logs, backups or overflows, and no fuzzer ran. Chained instances. |
+| C3 | Fixed | It now hides a bad uplink beside large writes |
+| C4, C5 | Fixed | Bodies of unknown length, and connections that name no host |
+| W1, W2, W4, W5 | Fixed | |
+| W3, W7, W8 | In part | Corners of `eval` and `Intl`; `top`, mistyped tenants and a paused clock; the console's smaller points |
+| W6 | Not begun | |
+| H1 | Fixed | An idle socket's memory was not measured again |
+| H2 | Fixed but for loss | A link with 30% loss was reported after 22 s on real nodes |
+| H3, H6, H7, H9 | One, two, four and two cases | The rest |
+| H4, H5, H8, H10, O1 to O5, R1 to R5 | Not begun | |
+| T4, T5, T6, and T2's restores | Strict again, each checked by a second reader | T2's pause, T1, T3 and T7 |
+| What 0.6.0 stored opens whole | Met, by recorded clusters | |
+| A real 0.6.0 cluster with jobs, sockets and a prepared service switches under load | Met on two builds, with nothing lost or doubled | The final build |
+| 50,000 fresh seeds | A few hundred ran | Random seeds have no restore |
+| What the fixes cost in speed | Not measured on a quiet machine | [Python's](early-work-as-trials.md) is from a busy one |
+| The manual does not grow | Missed, by about 1,500 words | |
+
+Second readers found these changed tests weaker. Each needs a replacement:
+
+- `a_replica_that_is_down_holds_no_tick_back_for_long` has no wrong clock. The test that it replaced should be ported to a recovery.
+- `a_quorum_of_later_members_that_a_recovery_shuts_out_loses_nothing` lets a later plan list an unwitnessed group even if no power was cut.
+- `a_move_on_slow_disks_leaves_no_key_undecided` checks for lost leases only in its first seed.
+- The restore of an old schedule no longer compares a copy's release with the original's.
+
 ## Release 0.6.0
 
 Ratios are against 0.5.0 (`994fd73c`). Figures are medians of three alternating runs on a quiet machine, unless a row says otherwise. [Performance](../docs/performance.md) has the tables, and [the release's figures](release-figures.md) every run.
