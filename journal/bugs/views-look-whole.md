@@ -8,7 +8,7 @@
 
 **Fix.** The last lines begin where every node's are whole, the page has `more`, and the command and the console say so. The first round of a ranking is partial if anybody's counts from its span were dropped.
 
-**Beside it.** `list`, `status` and the console showed a held service as healthy. They now mark it, for which the list's items gain `held`, at one more read each. `tenant token` says when it has made its tenant.
+**Beside it.** `list`, `status` and the console showed a held service as healthy. They now mark it, for which the list's items gain `held`, at one more read each. `tenant token` first read the tenant, to say that it had made one. That was taken out again: it was only a warning, and a test of the command's exit codes caught the further request.
 
 **Left.** The counts that go first are still those of the tenants that were called longest ago, whatever they used.
 

@@ -218,16 +218,7 @@ pub async fn run(verb: Verb, settings: &Settings) -> anyhow::Result<()> {
         Verb::Token { tenant, label, scopes, expires_in } => {
             let asked =
                 TokenBody { label, scopes: scopes.map(<_>::from_iter), expires_in, secret: None };
-            let tenant = named(tenant);
-            let before = client
-                .get::<serde::de::IgnoredAny>(format!("{}/state", tenant_path(&tenant)))
-                .await;
-            let value = client.add_token(&tenant, asked).await?;
-            if before.is_err_and(|error| exit::is(&error, Code::NotFound)) {
-                output::progress(format_args!(
-                    "tenant {tenant} created, as there was none of that name"
-                ));
-            }
+            let value = client.add_token(&named(tenant), asked).await?;
             let token = value["token"].as_str().context("the server's answer holds no token")?;
             output::result(settings.json, &value, token)
         }
