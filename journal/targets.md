@@ -7,7 +7,7 @@ The rows are those of the list of 0.6.0's bugs: L loses or leaks, C stops others
 
 | Rows | State | What is left |
 |---|---|---|
-| L1, L2 | Fixed | `executed` is still a public field, so no type forces the doubt to be kept |
+| L1, L2 | Fixed | `executed` is still a public field, so no type forces the doubt to be kept. Nodes of one machine now stop in a move whose other machines die. |
 | L3 to L6 | Fixed | Keys across several restores, an old attempt beside a restored job, and a recovery of only a callee's shard. `restored-job-is-done-without-its-work` failed in two of five runs at a load of 140, once traced to its own guest. |
 | L7 | Fixed | A tick's or a Python job's work after its response. A dead leader's claimed attempts count. |
 | L8 | Fixed | A guest that fetches its client's URL |
