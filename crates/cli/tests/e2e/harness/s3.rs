@@ -40,12 +40,14 @@ impl S3 {
         let credentials = json!([{"accessKey": KEY_ID, "secretKey": SECRET_KEY}]);
         let user = json!({"name": "tests", "credentials": credentials, "actions": ["Read", "Write", "List"]});
         fs::write(dir.path().join("s3.json"), json!({"identities": [user]}).to_string()).unwrap();
+        // An address of its own, so that no connection takes one of its ports before it listens.
+        let host = format!("127.{}.{}.1", rand::random_range(1..255), rand::random::<u8>());
         let mut command = Command::new("weed");
         command.args([
             "-logtostderr",
             "server",
             "-dir=.",
-            "-ip=127.0.0.1",
+            &format!("-ip={host}"),
             "-master.telemetry=false",
         ]);
         command.args(["-master.peers=none", "-master.volumeSizeLimitMB=1024", "-volume.max=32"]);
@@ -58,7 +60,7 @@ impl S3 {
         ]);
         let mut ports = Vec::new();
         let listeners = PARTS.map(|part| {
-            let both = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+            let both = [(); 2].map(|()| TcpListener::bind((host.as_str(), 0)).unwrap());
             let [port, grpc] = both.each_ref().map(|it| it.local_addr().unwrap().port());
             command.args([format!("-{part}.port={port}"), format!("-{part}.port.grpc={grpc}")]);
             ports.push(grpc);
