@@ -15,7 +15,7 @@ The rows are those of the list of 0.6.0's bugs: L loses or leaks, C stops others
 | L10, L11, L14 | Fixed | An `RLock`, a lifespan inside a package, and uploads that the app resets |
 | L15, L17 | Fixed | |
 | L16 | Fixed | Recoveries with most clocks behind, and times to live |
-| L18 | Fixed on a smaller copy of its script: 40 and 115 lost, against 387 | The script itself was not run |
+| L18 | Fixed on a smaller copy of its script: 40 and 115 lost, against 387 | Those figures are from before [a later repair](bugs/starved-cluster-loses-ticks.md), and must be taken again |
 | C1, C2 | Fixed | The search for other sizes did not cover schedules, stored logs, backups or overflows, and no fuzzer ran. Chained instances. |
 | C3 | Fixed | It now hides a bad uplink beside large writes |
 | C4, C5 | Fixed | Bodies of unknown length, and connections that name no host |
@@ -26,9 +26,9 @@ The rows are those of the list of 0.6.0's bugs: L loses or leaks, C stops others
 | H2 | Fixed but for loss | A link with 30% loss was reported after 22 s on real nodes |
 | H3, H6, H7, H9 | One, two, four and two cases | The rest |
 | H4, H5, H8, H10, O1 to O5, R1 to R5 | Not begun | |
-| T4, T5, T6, and T2's restores | Strict again, each checked by a second reader | T2's pause, T1, T3 and T7 |
+| T4, T5, T6, and T2's restores | Strict again, each checked by a second reader | T2's pause, T1 and T7. T3 is [traced and mended](bugs/writes-overlook-their-shards-reservations.md), but its bound is not yet back at 0. |
 | What 0.6.0 stored opens whole | Met, by recorded clusters | |
-| A real 0.6.0 cluster with jobs, sockets and a prepared service switches under load | Met on two builds, with nothing lost or doubled | The final build |
+| A real 0.6.0 cluster with jobs, sockets and a prepared service switches under load | Met on three builds, the last `8968186f`, with nothing lost or doubled | |
 | 50,000 fresh seeds | A few hundred ran | Random seeds have no restore |
 | What the fixes cost in speed | Not measured on a quiet machine | [Python's](early-work-as-trials.md) is from a busy one |
 | The manual does not grow | Missed, by about 1,500 words | |
